@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.mulberry</groupId>
+    <artifactId>mulberry-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>mulberry-engine</artifactId>
+  <description>Order book, escrow ledger and rebalancing policy</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-clock</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-storage</artifactId>
+    </dependency>
+  </dependencies>
+</project>

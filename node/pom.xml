@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.mulberry</groupId>
+    <artifactId>mulberry-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>mulberry-node</artifactId>
+  <description>A node's logic, free of sockets, threads and system clocks</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,82 @@
+package dev.mulberry.node.runtime;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The immutable shape of a cluster: its sites, its shard count and the nodes that currently belong to it. */
+public final class Topology {
+    public static final int MAX_SHARD_COUNT = 64;
+
+    /** The group id of a site's control group. A shard's group id is its shard id. */
+    public static final int CONTROL_GROUP = MAX_SHARD_COUNT;
+
+    private final int siteCount;
+    private final int shardCount;
+    private final int replicaCount;
+    private final List<Integer> nodeIds;
+    private final List<List<Integer>> nodeIdsBySite;
+
+    public Topology(int siteCount, int shardCount, int replicaCount, Collection<Integer> nodeIds) {
+        if (siteCount != 1 && siteCount != NodeId.MAX_SITE_COUNT) {
+            throw new IllegalArgumentException("a cluster has 1 or 3 sites, not " + siteCount);
+        }
+        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("a cluster has 1 to " + MAX_SHARD_COUNT + " shards, not " + shardCount);
+        }
+        if (replicaCount != 1 && replicaCount != 3 && replicaCount != 5) {
+            throw new IllegalArgumentException("a shard has 1, 3 or 5 replicas, not " + replicaCount);
+        }
+        this.siteCount = siteCount;
+        this.shardCount = shardCount;
+        this.replicaCount = replicaCount;
+        this.nodeIds = nodeIds.stream().distinct().sorted().toList();
+        this.nodeIdsBySite = IntStream.range(0, NodeId.MAX_SITE_COUNT)
+                .mapToObj(site -> this.nodeIds.stream()
+                        .filter(nodeId -> NodeId.getSite(nodeId) == site)
+                        .toList())
+                .toList();
+    }
+
+    public int getSiteCount() {
+        return siteCount;
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    /** Returns the nodes of all sites in ascending order. */
+    public List<Integer> getNodeIds() {
+        return nodeIds;
+    }
+
+    /** Returns the nodes of {@code site} in ascending order. */
+    public List<Integer> getNodeIds(int site) {
+        return nodeIdsBySite.get(site);
+    }
+
+    public Topology withNodeIds(Collection<Integer> newNodeIds) {
+        return new Topology(siteCount, shardCount, replicaCount, newNodeIds);
+    }
+
+    /**
+     * Returns the voters of {@code group} when {@code site} is created with these nodes, the preferred leader first.
+     * Consecutive shards start on consecutive nodes, which spreads replicas and leaders evenly.
+     */
+    public int[] getInitialVoters(int site, int group) {
+        List<Integer> siteNodeIds = getNodeIds(site);
+        if (siteNodeIds.size() < replicaCount) {
+            throw new IllegalArgumentException("site " + NodeId.formatSiteName(site) + " has " + siteNodeIds.size()
+                    + " nodes, fewer than the " + replicaCount + " replicas of a shard");
+        }
+        int firstIndex = group == CONTROL_GROUP ? 0 : group;
+        return IntStream.range(firstIndex, firstIndex + replicaCount)
+                .map(index -> siteNodeIds.get(index % siteNodeIds.size()))
+                .toArray();
+    }
+}
