@@ -1,0 +1,140 @@
+package dev.mulberry.clock;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates reference time and publishes it to a {@link ClockGuard}. One thread owns it and supplies probe replies.
+ *
+ * <p>Reference time is the median of the NTP servers if any are configured, and otherwise the median of the sites'
+ * median clocks, in which a site has one vote however many nodes it has. While that cannot be measured the node holds
+ * its last estimate over on the monotonic clock, or takes its site's if it has none.
+ */
+public final class ClockMonitor {
+    /** Two clocks that are each within 300 ms of true time can be this far apart. */
+    private static final ClockMedian NODE_MEDIAN = new ClockMedian(TimeUnit.MILLISECONDS.toNanos(600));
+
+    /** Estimates of one and the same time agree only if their intervals overlap. */
+    private static final ClockMedian REFERENCE_MEDIAN = new ClockMedian(0);
+
+    private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A slower probe is too uncertain to let any clock pass the check. */
+    private static final long MAX_ROUND_TRIP_NANOS = 2 * ClockGuard.MAX_OFFSET_NANOS;
+
+    private final int localNodeId;
+    private final TimeSource timeSource;
+    private final NtpSamples ntpSamples;
+    private final ClockGuard guard;
+    private final Map<Integer, TimeEstimate> wallClocksByNode = new HashMap<>();
+    private final Map<Integer, TimeEstimate> referencesByNode = new HashMap<>();
+    private @Nullable TimeEstimate reference;
+
+    public ClockMonitor(int localNodeId, TimeSource timeSource, NtpSamples ntpSamples, ClockGuard guard) {
+        this.localNodeId = localNodeId;
+        this.timeSource = timeSource;
+        this.ntpSamples = ntpSamples;
+        this.guard = guard;
+    }
+
+    /** Returns this node's answer to a probe. */
+    public ClockReading readClocks() {
+        long wallNanos = timeSource.getWallNanos();
+        long nowNanos = timeSource.getMonotonicNanos();
+        return reference == null
+                ? new ClockReading(wallNanos, ClockReading.NO_REFERENCE, 0)
+                : new ClockReading(wallNanos, reference.getTimeAt(nowNanos), reference.getUncertaintyAt(nowNanos));
+    }
+
+    /** Records the answer of {@code nodeId} to a probe that this process sent at monotonic time {@code sentNanos}. */
+    public void recordReply(int nodeId, long sentNanos, ClockReading reading) {
+        long nowNanos = timeSource.getMonotonicNanos();
+        if (sentNanos > nowNanos || sentNanos < nowNanos - MAX_ROUND_TRIP_NANOS) {
+            return;
+        }
+        wallClocksByNode.merge(
+                nodeId,
+                TimeEstimate.ofRoundTrip(sentNanos, nowNanos, reading.wallNanos(), 0),
+                TimeEstimate::refineWith);
+        if (reading.referenceNanos() != ClockReading.NO_REFERENCE) {
+            referencesByNode.put(
+                    nodeId,
+                    TimeEstimate.ofRoundTrip(
+                            sentNanos, nowNanos, reading.referenceNanos(), reading.uncertaintyNanos()));
+        }
+    }
+
+    /** Recomputes and publishes reference time for a cluster whose sites have the given node ids. */
+    public void updateReference(List<List<Integer>> nodeIdsBySite) {
+        // The local clocks are sampled like a peer's, so a pause between the reads only widens the uncertainty.
+        recordReply(localNodeId, timeSource.getMonotonicNanos(), readClocks());
+        long nowNanos = timeSource.getMonotonicNanos();
+        if (reference != null) {
+            reference = reference.advanceTo(nowNanos);
+        }
+        boolean isMeasured =
+                ntpSamples.getServerCount() > 0 ? adoptNtpMedian(nowNanos) : adoptSiteMedian(nodeIdsBySite, nowNanos);
+        if (!isMeasured) {
+            List<Integer> siteNodeIds = nodeIdsBySite.stream()
+                    .filter(nodeIds -> nodeIds.contains(localNodeId))
+                    .findFirst()
+                    .orElse(List.of(localNodeId));
+            adoptReference(findHoldover(siteNodeIds, nowNanos), ReferenceSource.HOLDOVER);
+        }
+    }
+
+    private boolean adoptNtpMedian(long nowNanos) {
+        List<TimeEstimate> samples = ntpSamples.getFreshSamples(nowNanos);
+        return adoptReference(
+                REFERENCE_MEDIAN.findMedian(samples, ntpSamples.getServerCount(), reference), ReferenceSource.NTP);
+    }
+
+    private boolean adoptSiteMedian(List<List<Integer>> nodeIdsBySite, long nowNanos) {
+        List<TimeEstimate> siteMedians = new ArrayList<>();
+        for (List<Integer> nodeIds : nodeIdsBySite) {
+            List<TimeEstimate> samples = getFreshSamples(wallClocksByNode, nodeIds, nowNanos);
+            TimeEstimate siteMedian = NODE_MEDIAN.findMedian(samples, nodeIds.size(), reference);
+            if (siteMedian != null) {
+                siteMedians.add(siteMedian);
+            }
+        }
+        return adoptReference(
+                NODE_MEDIAN.findMedian(siteMedians, nodeIdsBySite.size(), reference),
+                siteMedians.size() == nodeIdsBySite.size() ? ReferenceSource.ALL_SITES : ReferenceSource.TWO_SITES);
+    }
+
+    /**
+     * The site's median takes precedence over the node's own estimate: a time daemon slews the monotonic clock together
+     * with the wall clock, so a node cannot detect its own slew.
+     */
+    private @Nullable TimeEstimate findHoldover(List<Integer> siteNodeIds, long nowNanos) {
+        List<TimeEstimate> samples = getFreshSamples(referencesByNode, siteNodeIds, nowNanos);
+        if (reference == null) {
+            return REFERENCE_MEDIAN.findMedian(samples, samples.size(), null);
+        }
+        TimeEstimate siteMedian = REFERENCE_MEDIAN.findMedian(samples, siteNodeIds.size(), reference);
+        return siteMedian != null ? siteMedian : reference;
+    }
+
+    private boolean adoptReference(@Nullable TimeEstimate estimate, ReferenceSource source) {
+        if (estimate == null) {
+            return false;
+        }
+        reference = reference == null ? estimate : reference.refineWith(estimate);
+        guard.publishReference(reference, source);
+        return true;
+    }
+
+    private static List<TimeEstimate> getFreshSamples(
+            Map<Integer, TimeEstimate> samplesByNode, List<Integer> nodeIds, long nowNanos) {
+        return nodeIds.stream()
+                .map(samplesByNode::get)
+                .filter(sample -> sample != null && nowNanos - sample.monotonicNanos() <= SAMPLE_LIFETIME_NANOS)
+                .map(sample -> sample.advanceTo(nowNanos))
+                .toList();
+    }
+}
