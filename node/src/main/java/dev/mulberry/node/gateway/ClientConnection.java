@@ -1,0 +1,18 @@
+package dev.mulberry.node.gateway;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * The runtime's end of one client connection: an ordered, reliable byte stream. Called only on the owning gateway loop,
+ * and no method calls back into the gateway.
+ */
+public interface ClientConnection {
+    /** Copies bytes for transmission after the current poll. Never blocks; ignored once the connection is closed. */
+    void send(DirectBuffer buffer, int offset, int length);
+
+    /** Returns the bytes that {@link #send} took and the network has not. The gateway keeps this bounded. */
+    long getUnsentBytes();
+
+    /** Closes the connection after one attempt to transmit the unsent bytes. Idempotent. */
+    void close();
+}
