@@ -1,0 +1,36 @@
+package dev.mulberry.storage;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A node's data directory. Paths are relative to it and separated by {@code /}; directories are created on demand.
+ *
+ * <p>Every method may block, so event loops call them only at start-up or through a {@link BackgroundExecutor}.
+ */
+public interface FileSystem {
+    /** How a file is accessed. The writable modes create a missing file, which is durable after its first sync. */
+    enum OpenMode {
+        /** Read-only access to an existing file. */
+        READ,
+        /** Background writes, which reach the device in small pieces so that they never delay a commit for long. */
+        PACED,
+        /** Latency-critical access that bypasses the page cache. Offsets and lengths are multiples of the block size. */
+        DIRECT
+    }
+
+    StorageFile open(String path, OpenMode mode) throws IOException;
+
+    boolean exists(String path);
+
+    /** Returns the sorted names of the regular files in {@code directory}, or none if it does not exist. */
+    List<String> listFiles(String directory) throws IOException;
+
+    /** Durably moves {@code source} over {@code target}. Within one directory the replacement is atomic. */
+    void move(String source, String target) throws IOException;
+
+    /** Durably deletes {@code path} if it exists. */
+    void delete(String path) throws IOException;
+
+    long getUsableBytes() throws IOException;
+}

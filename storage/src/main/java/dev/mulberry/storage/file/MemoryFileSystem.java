@@ -1,0 +1,161 @@
+package dev.mulberry.storage.file;
+
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.StorageFile;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * A deterministic in-memory disk that can fail in the ways a real one does. Single-threaded.
+ *
+ * <p>Unsynced writes are visible to readers and outlive a process crash, as in a page cache; only {@link #losePower}
+ * and a failed sync lose them.
+ */
+public final class MemoryFileSystem implements FileSystem {
+    private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
+    private long capacityBytes = Long.MAX_VALUE;
+    private boolean shouldFailNextSync;
+
+    @Override
+    public StorageFile open(String path, OpenMode mode) throws IOException {
+        if (mode == OpenMode.READ && !exists(path)) {
+            throw new NoSuchFileException(path);
+        }
+        return new Handle(path, files.computeIfAbsent(path, _ -> new MemoryFile(new byte[0])));
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return files.containsKey(path);
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        String prefix = directory + "/";
+        return listPaths(prefix).stream()
+                .map(path -> path.substring(prefix.length()))
+                .filter(name -> !name.contains("/"))
+                .toList();
+    }
+
+    @Override
+    public void move(String source, String target) throws IOException {
+        MemoryFile file = files.remove(source);
+        if (file == null) {
+            throw new NoSuchFileException(source);
+        }
+        files.put(target, file);
+    }
+
+    @Override
+    public void delete(String path) {
+        files.remove(path);
+    }
+
+    @Override
+    public long getUsableBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(MemoryFile::getSize).sum();
+    }
+
+    /** Returns the sorted paths of all files, at any depth, that start with {@code prefix}. */
+    public List<String> listPaths(String prefix) {
+        return List.copyOf(files.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+    }
+
+    /** Returns a copy of the contents of an existing file. */
+    public byte[] getContents(String path) {
+        return getFile(path).copyContents();
+    }
+
+    /** Durably creates or replaces a file. Open handles keep the replaced file. */
+    public void setContents(String path, byte[] contents) {
+        files.put(path, new MemoryFile(contents));
+    }
+
+    /** Inverts one bit of an existing file, also for open handles. */
+    public void flipBit(String path, long bitIndex) {
+        getFile(path).flipBit(bitIndex);
+    }
+
+    /** Makes writes fail that would grow the total size of all files beyond {@code capacityBytes}. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Sets whether the next sync of any file fails and drops that file's unsynced writes. Later syncs succeed. */
+    public void setFailNextSync(boolean shouldFail) {
+        shouldFailNextSync = shouldFail;
+    }
+
+    /** Keeps none, some or all of each file's unsynced sectors, as chosen by {@code random}. */
+    public void losePower(RandomGenerator random) {
+        files.values().forEach(file -> file.tearUnsyncedChanges(random));
+    }
+
+    /** Returns an independent disk with the current contents and no injected fault, like a backup. */
+    public MemoryFileSystem copy() {
+        MemoryFileSystem copy = new MemoryFileSystem();
+        files.forEach((path, file) -> copy.setContents(path, file.copyContents()));
+        return copy;
+    }
+
+    private MemoryFile getFile(String path) {
+        return Objects.requireNonNull(files.get(path), () -> "no such file: " + path);
+    }
+
+    private final class Handle implements StorageFile {
+        private final String path;
+        private final MemoryFile file;
+
+        Handle(String path, MemoryFile file) {
+            this.path = path;
+            this.file = file;
+        }
+
+        @Override
+        public int read(long position, byte[] destination, int offset, int length) {
+            return file.read(position, destination, offset, length);
+        }
+
+        @Override
+        public void write(long position, byte[] source, int offset, int length) throws IOException {
+            long growthBytes = position + length - file.getSize();
+            if (capacityBytes != Long.MAX_VALUE && growthBytes > getUsableBytes()) {
+                throw new IOException(path + ": No space left on device");
+            }
+            file.write(Math.toIntExact(position), source, offset, length);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            if (shouldFailNextSync) {
+                shouldFailNextSync = false;
+                file.discardUnsyncedChanges();
+                throw new IOException(path + ": Input/output error");
+            }
+            file.sync();
+        }
+
+        @Override
+        public void truncate(long sizeBytes) {
+            file.truncate(sizeBytes);
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return file.getSize();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
