@@ -1,0 +1,48 @@
+package dev.mulberry.protocol;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/**
+ * A reusable view of one received message.
+ *
+ * <p>Decoders see only the bytes of this message, so a group or string that claims to be longer throws {@link
+ * IndexOutOfBoundsException} instead of reading the next message. An unknown enum value throws {@link
+ * IllegalArgumentException} from its accessor.
+ */
+public final class Frame {
+    private final UnsafeBuffer message = new UnsafeBuffer();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    Frame() {}
+
+    void wrap(DirectBuffer buffer, int offset, int length) {
+        message.wrap(buffer, offset, length);
+        header.wrap(message, 0);
+        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            throw new MalformedFrameException(
+                    "schemaId is " + header.schemaId() + ", expected " + MessageHeaderDecoder.SCHEMA_ID);
+        }
+    }
+
+    public int getTemplateId() {
+        return header.templateId();
+    }
+
+    /**
+     * Points {@code decoder} at this message and returns it.
+     *
+     * @throws MalformedFrameException if the message is shorter than the decoder's fixed fields
+     */
+    public <T extends MessageDecoderFlyweight> T decode(T decoder) {
+        int blockLength = header.blockLength();
+        int bodyLength = message.capacity() - MessageHeaderDecoder.ENCODED_LENGTH;
+        if (blockLength < decoder.sbeBlockLength() || blockLength > bodyLength) {
+            throw new MalformedFrameException("message " + header.templateId() + " has blockLength " + blockLength
+                    + " and " + bodyLength + " body bytes, expected at least " + decoder.sbeBlockLength());
+        }
+        decoder.wrap(message, MessageHeaderDecoder.ENCODED_LENGTH, blockLength, header.version());
+        return decoder;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.mulberry.protocol;
+
+import static dev.mulberry.protocol.Protocol.LENGTH_PREFIX_BYTES;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Accumulates frames for one write. The buffer grows on demand; its owner bounds it through {@link #getLength()}. Not
+ * thread-safe.
+ *
+ * <pre>{@code
+ * writer.endFrame(writer.beginFrame(heartbeatEncoder).sequence(7));
+ * }</pre>
+ */
+public final class FrameWriter {
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private int length;
+
+    /** Points {@code encoder} at a new frame and returns it. The frame counts only after {@link #endFrame}. */
+    public <T extends MessageEncoderFlyweight> T beginFrame(T encoder) {
+        int headerOffset = length + LENGTH_PREFIX_BYTES;
+        header.wrap(buffer, headerOffset)
+                .blockLength(encoder.sbeBlockLength())
+                .templateId(encoder.sbeTemplateId())
+                .schemaId(encoder.sbeSchemaId())
+                .version(encoder.sbeSchemaVersion());
+        int bodyOffset = headerOffset + MessageHeaderEncoder.ENCODED_LENGTH;
+        // A field that the caller does not set must not expose the bytes of an earlier frame.
+        buffer.setMemory(bodyOffset, encoder.sbeBlockLength(), (byte) 0);
+        encoder.wrap(buffer, bodyOffset);
+        return encoder;
+    }
+
+    /** Completes the frame that {@code encoder} has written. */
+    public void endFrame(MessageEncoderFlyweight encoder) {
+        int messageLength = MessageHeaderEncoder.ENCODED_LENGTH + encoder.encodedLength();
+        if (messageLength > Protocol.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message length " + messageLength + " exceeds " + Protocol.MAX_MESSAGE_BYTES);
+        }
+        buffer.putInt(length, messageLength, LITTLE_ENDIAN);
+        length += LENGTH_PREFIX_BYTES + messageLength;
+    }
+
+    /** Appends frames that are already encoded, length prefixes included. */
+    public void appendFrames(DirectBuffer frames, int offset, int byteCount) {
+        buffer.putBytes(length, frames, offset, byteCount);
+        length += byteCount;
+    }
+
+    /** Returns the buffer whose first {@link #getLength()} bytes are the completed frames. */
+    public DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.mulberry.protocol;
+
+/** Limits and sentinel values of the client protocol that the SBE schema cannot express. */
+public final class Protocol {
+    /** Changes only with an incompatible change; compatible additions raise the schema version instead. */
+    public static final int VERSION = 1;
+
+    /** Size of the little-endian length that precedes each message. */
+    public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
+
+    /** Largest message, including its SBE header and excluding the length prefix. */
+    public static final int MAX_MESSAGE_BYTES = 256 * 1024;
+
+    /** Largest body of one operator request or response chunk. */
+    public static final int MAX_CHUNK_BYTES = 60 * 1024;
+
+    /** Largest operator request or response body, summed over its chunks. */
+    public static final int MAX_OPERATOR_BODY_BYTES = 32 * 1024 * 1024;
+
+    public static final int MAX_SITE_COUNT = 3;
+    public static final int MAX_SHARD_COUNT = 64;
+    public static final int MAX_SYMBOL_LENGTH = 16;
+
+    /** The {@code instrumentId} that selects every instrument in a mass cancel or a history query. */
+    public static final int ALL_INSTRUMENTS = -1;
+
+    /** The {@code price} or {@code quantity} of an amend that keeps the current value. */
+    public static final long UNCHANGED = 0;
+
+    /** The {@code filledQuantity} or {@code remainingQuantity} of a report whose event does not carry it. */
+    public static final long UNKNOWN_QUANTITY = -1;
+
+    public static final int DEFAULT_QUOTA_WAIT_MILLIS = 250;
+
+    private Protocol() {}
+
+    public static BooleanType encodeBoolean(boolean value) {
+        return value ? BooleanType.TRUE : BooleanType.FALSE;
+    }
+
+    /** Returns the name ({@code a}, {@code b} or {@code c}) of site 0, 1 or 2. */
+    public static String formatSite(int site) {
+        return Character.toString('a' + site);
+    }
+
+    public static int getSite(int nodeId) {
+        return nodeId >>> 8;
+    }
+
+    /** Returns whether the condition is temporary, so that the same message may succeed later. */
+    public static boolean isTransient(Reason reason) {
+        return switch (reason) {
+            case OVERLOADED,
+                    RATE_LIMIT,
+                    UNAVAILABLE,
+                    CLOCK_UNSYNCHRONIZED,
+                    NOT_CAUGHT_UP,
+                    DISK_FULL,
+                    HEARTBEAT_TIMEOUT,
+                    SLOW_CONSUMER,
+                    SHUTTING_DOWN -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,478 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!--
+  The client protocol. A connection is a TLS stream of frames; a frame is a little-endian int32 length followed by that
+  many bytes, which hold one message. Both sides put many frames in one write. docs/protocol.md describes the flows.
+
+  Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="0"
+                   byteOrder="littleEndian"
+                   description="The client protocol: generated codecs, stream framing and shared value formats">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="varText">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <composite name="varBytes">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+
+    <type name="price" primitiveType="int64" description="Fixed point with 8 decimals"/>
+    <type name="timestamp" primitiveType="int64" description="Hybrid logical time: nanoseconds since 1970"/>
+    <type name="symbol" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="logPosition" primitiveType="int64" description="Site incarnation * 2^48 + origin log index"/>
+    <type name="cursor" primitiveType="int64" length="3" description="One logPosition per site; 0 is the start"/>
+    <type name="siteQuantities" primitiveType="int64" length="3" description="One quantity per site"/>
+
+    <enum name="BooleanType" encodingType="uint8">
+      <validValue name="FALSE">0</validValue>
+      <validValue name="TRUE">1</validValue>
+    </enum>
+    <enum name="AccountRole" encodingType="uint8">
+      <validValue name="TRADER" description="Places orders">0</validValue>
+      <validValue name="DEALER" description="Posts inventory">1</validValue>
+      <validValue name="OPERATOR" description="Administers the venue and reads all accounts; does not trade">2</validValue>
+    </enum>
+    <enum name="Side" encodingType="uint8">
+      <validValue name="BUY" description="A buy order or a bid">0</validValue>
+      <validValue name="SELL" description="A sell order or an offer">1</validValue>
+    </enum>
+    <enum name="TimeInForce" encodingType="uint8">
+      <validValue name="IOC">0</validValue>
+      <validValue name="FOK">1</validValue>
+      <validValue name="DAY">2</validValue>
+    </enum>
+    <enum name="HistoryView" encodingType="uint8">
+      <validValue name="STABLE" description="Merged order up to the frontier; identical at every site">0</validValue>
+      <validValue name="LIVE" description="Everything committed at this site, in causal order">1</validValue>
+    </enum>
+    <enum name="PostingState" encodingType="uint8">
+      <validValue name="ACTIVE">0</validValue>
+      <validValue name="SUSPENDED">1</validValue>
+      <validValue name="AMEND_PENDING">2</validValue>
+      <validValue name="CANCEL_PENDING">3</validValue>
+      <validValue name="CLOSED">4</validValue>
+    </enum>
+    <enum name="ReportType" encodingType="uint8">
+      <validValue name="POSTED" description="The posting is live; quantity is its total">0</validValue>
+      <validValue name="QUEUED" description="The order waits for quota from other sites">1</validValue>
+      <validValue name="RESTING" description="The remainder of a DAY order rests at its site">2</validValue>
+      <validValue name="FILL" description="A trade of quantity at price, durable on a majority at its origin site">3</validValue>
+      <validValue name="EXPIRED" description="The order ended with remainingQuantity unfilled; see reason">4</validValue>
+      <validValue name="REJECTED" description="The request changed nothing; see reason">5</validValue>
+      <validValue name="AMEND_PENDING" description="The amend is logged and waits for other sites">6</validValue>
+      <validValue name="AMENDED" description="The amend is final; price and quantity are the new values">7</validValue>
+      <validValue name="CANCEL_PENDING" description="This site stopped filling the target; other sites may still fill it">8</validValue>
+      <validValue name="CANCELLED" description="No site can fill the target; filledQuantity is its final total">9</validValue>
+      <validValue name="SUSPENDED" description="The origin site stopped filling the posting">10</validValue>
+      <validValue name="RESUMED" description="The origin site fills the posting again">11</validValue>
+      <validValue name="IN_DOUBT" description="A retired site held quantity of the posting; it is never sold again">12</validValue>
+    </enum>
+    <!-- docs/protocol.md says what a client should do about each reason. -->
+    <enum name="Reason" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="SOLD_OUT" description="No site is known to have matching quantity">1</validValue>
+      <validValue name="NO_LOCAL_QUOTA" description="Matching quantity exists elsewhere and did not arrive in time">2</validValue>
+      <validValue name="MALFORMED_MESSAGE">10</validValue>
+      <validValue name="UNKNOWN_INSTRUMENT">11</validValue>
+      <validValue name="INVALID_PRICE">12</validValue>
+      <validValue name="INVALID_QUANTITY">13</validValue>
+      <validValue name="INVALID_ARGUMENT">14</validValue>
+      <validValue name="NOT_PERMITTED">15</validValue>
+      <validValue name="UNKNOWN_TARGET">16</validValue>
+      <validValue name="TARGET_CLOSED">17</validValue>
+      <validValue name="STALE_AMEND">18</validValue>
+      <validValue name="REQUEST_ID_REUSED">19</validValue>
+      <validValue name="QUANTITY_LIMIT">20</validValue>
+      <validValue name="HALTED">21</validValue>
+      <validValue name="ACCOUNT_DISABLED">22</validValue>
+      <validValue name="UNKNOWN_COMMAND">23</validValue>
+      <validValue name="OVERLOADED">40</validValue>
+      <validValue name="RATE_LIMIT">41</validValue>
+      <validValue name="UNAVAILABLE">42</validValue>
+      <validValue name="CLOCK_UNSYNCHRONIZED">43</validValue>
+      <validValue name="NOT_CAUGHT_UP">44</validValue>
+      <validValue name="DISK_FULL">45</validValue>
+      <validValue name="OUTCOME_UNKNOWN">60</validValue>
+      <validValue name="HISTORY_LOST">61</validValue>
+      <validValue name="HISTORY_EXPIRED">62</validValue>
+      <validValue name="SITE_RETIRED">63</validValue>
+      <validValue name="UNSUPPORTED_VERSION">80</validValue>
+      <validValue name="AUTHENTICATION_FAILED">81</validValue>
+      <validValue name="PROTOCOL_VIOLATION">82</validValue>
+      <validValue name="HEARTBEAT_TIMEOUT">83</validValue>
+      <validValue name="SLOW_CONSUMER">84</validValue>
+      <validValue name="SHUTTING_DOWN">85</validValue>
+    </enum>
+    <set name="ReportFlags" encodingType="uint8">
+      <choice name="terminal" description="The final outcome of the request named by requestId">0</choice>
+      <choice name="queued" description="The order waited for quota">1</choice>
+      <choice name="maker" description="A fill of this account's posting; requestId names the posting">2</choice>
+      <choice name="duplicate" description="A repeated answer to a repeated request; not part of the stream">3</choice>
+      <choice name="continued" description="The next report comes from the same event (drop copy)">4</choice>
+    </set>
+  </types>
+
+  <!-- Client: the first message. Others may follow without waiting. An account may hold several connections. -->
+  <sbe:message name="Logon" id="1">
+    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="heartbeatIntervalMillis" id="2" type="int32" description="The gateway disconnects after three silent intervals"/>
+    <data name="account" id="3" type="varText"/>
+    <data name="secret" id="4" type="varText"/>
+  </sbe:message>
+
+  <!-- Gateway: the credentials are valid. A failed logon is answered with Logout. -->
+  <sbe:message name="LogonAccepted" id="2">
+    <field name="protocolVersion" id="1" type="uint16"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="role" id="3" type="AccountRole"/>
+    <field name="nodeId" id="4" type="uint16" description="site * 256 + node number"/>
+    <field name="siteCount" id="5" type="uint8"/>
+    <field name="shardCount" id="6" type="uint8"/>
+  </sbe:message>
+
+  <!-- Either side: the last message before the sender closes the connection. -->
+  <sbe:message name="Logout" id="3">
+    <field name="reason" id="1" type="Reason"/>
+    <data name="detail" id="2" type="varText"/>
+  </sbe:message>
+
+  <!-- Client: sent when the connection is silent. The gateway echoes it at once. -->
+  <sbe:message name="Heartbeat" id="4">
+    <field name="sequence" id="1" type="int64"/>
+  </sbe:message>
+
+  <!--
+    Client: starts the report stream; required once before any trading request. For each listed shard the
+    stream resumes after the cursor; for every other shard it starts at the present. A cursor that is ahead of
+    this site blocks nothing: it only suppresses the reports up to it.
+  -->
+  <sbe:message name="SubscribeReports" id="5">
+    <field name="cancelOnDisconnectMillis" id="1" type="int32" description="Mass cancel after this long without a session; 0 disables"/>
+    <field name="dropCopy" id="2" type="BooleanType" description="Operators only: the reports of every account"/>
+    <group name="cursors" id="3">
+      <field name="shard" id="4" type="uint8"/>
+      <field name="cursor" id="5" type="cursor"/>
+    </group>
+    <group name="unconfirmed" id="6" description="The newest unconfirmed fill of each origin log">
+      <field name="shard" id="7" type="uint8"/>
+      <field name="origin" id="8" type="uint8"/>
+      <field name="position" id="9" type="logPosition"/>
+    </group>
+  </sbe:message>
+
+  <!--
+    Gateway: every report of this account up to each cursor has been sent, or precedes the subscription. A
+    shard that was not listed in SubscribeReports appears here before its first report and before any request
+    is forwarded to it. Repeated occasionally, to keep replays short.
+  -->
+  <sbe:message name="StreamPositions" id="6">
+    <group name="cursors" id="1">
+      <field name="shard" id="2" type="uint8"/>
+      <field name="cursor" id="3" type="cursor"/>
+    </group>
+  </sbe:message>
+
+  <!-- Gateway: the answer to ShardLeadersQuery. A hint only: every node accepts requests for every shard. -->
+  <sbe:message name="ShardLeaders" id="7">
+    <field name="queryId" id="1" type="int64"/>
+    <group name="leaders" id="2">
+      <field name="shard" id="3" type="uint8"/>
+      <field name="nodeId" id="4" type="uint16" description="0 while the shard has no leader"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: asks which node of this site leads each shard. -->
+  <sbe:message name="ShardLeadersQuery" id="8">
+    <field name="queryId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!--
+    Dealer: a firm offer or bid. Post, Amend, Order and Cancel start with the same three fields. requestId is
+    positive and rises per account; repeating it repeats the answer. cursor is the newest state of the shard
+    that the client has seen.
+  -->
+  <sbe:message name="Post" id="10">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="price" id="5" type="price"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="minQuantity" id="7" type="int64" description="Smallest fill; 0 for none"/>
+    <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 disables"/>
+  </sbe:message>
+
+  <!-- Dealer: changes the price or the lifetime total quantity of a posting. -->
+  <sbe:message name="Amend" id="11">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+    <field name="price" id="5" type="price" description="0 keeps the price"/>
+    <field name="quantity" id="6" type="int64" description="Includes fills; 0 keeps the quantity"/>
+  </sbe:message>
+
+  <!-- Trader: a limit order against postings. -->
+  <sbe:message name="Order" id="12">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="timeInForce" id="5" type="TimeInForce"/>
+    <field name="price" id="6" type="price"/>
+    <field name="quantity" id="7" type="int64"/>
+    <field name="minQuantity" id="8" type="int64" description="Smallest sum of fills; 0 for none"/>
+    <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota from other sites; 0 never waits"/>
+  </sbe:message>
+
+  <!-- Dealer or trader: cancels a posting or an order at any site. It never waits for cursor. -->
+  <sbe:message name="Cancel" id="13">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Dealer or trader: cancels all postings and orders of the account. Each one gets its own reports. -->
+  <sbe:message name="MassCancel" id="14">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32" description="-1 for every instrument"/>
+  </sbe:message>
+
+  <!--
+    Gateway: one event as one account sees it. The reports of one origin log arrive in position order. (shard,
+    origin, position) identifies the event, and is the fill id. A report whose origin is another site is
+    already confirmed.
+  -->
+  <sbe:message name="ExecutionReport" id="20">
+    <field name="shard" id="1" type="uint8"/>
+    <field name="origin" id="2" type="uint8" description="The site that logged the event"/>
+    <field name="position" id="3" type="logPosition" description="0 for a cancel accepted while no replica may stamp"/>
+    <field name="timestamp" id="4" type="timestamp"/>
+    <field name="reportType" id="5" type="ReportType"/>
+    <field name="reason" id="6" type="Reason"/>
+    <field name="flags" id="7" type="ReportFlags"/>
+    <field name="side" id="8" type="Side" description="This account's side; null if the event does not carry it"/>
+    <field name="accountId" id="9" type="int32"/>
+    <field name="instrumentId" id="10" type="int32"/>
+    <field name="requestId" id="11" type="int64"/>
+    <field name="targetRequestId" id="12" type="int64" description="The posting or order that an amend or cancel names; else 0"/>
+    <field name="price" id="13" type="price"/>
+    <field name="quantity" id="14" type="int64"/>
+    <field name="filledQuantity" id="15" type="int64" description="Cumulative; -1 if the event does not carry it"/>
+    <field name="remainingQuantity" id="16" type="int64" description="-1 if the event does not carry it"/>
+    <field name="counterpartyAccountId" id="17" type="int32" description="Fills only"/>
+    <field name="counterpartyRequestId" id="18" type="int64" description="Fills only"/>
+  </sbe:message>
+
+  <!--
+    Gateway: a second site has committed the origin log up to position. Sent while the session has unconfirmed
+    fills.
+  -->
+  <sbe:message name="Confirmation" id="21">
+    <field name="shard" id="1" type="uint8"/>
+    <field name="origin" id="2" type="uint8"/>
+    <field name="position" id="3" type="logPosition"/>
+  </sbe:message>
+
+  <!--
+    Gateway: this copy of the request was refused without being logged, and changed nothing. After
+    OUTCOME_UNKNOWN, or if the client sent the request before, an earlier copy may have been executed.
+  -->
+  <sbe:message name="RequestRejected" id="22">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="reason" id="2" type="Reason"/>
+    <data name="detail" id="3" type="varText"/>
+  </sbe:message>
+
+  <!-- Gateway: every shard concerned has committed the mass cancel at this site. -->
+  <sbe:message name="MassCancelAccepted" id="23">
+    <field name="requestId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!--
+    Gateway: the origin site was retired, and the events of that incarnation after lastPosition are lost. Sent
+    to a session whose cursor or unconfirmed fills lie beyond it.
+  -->
+  <sbe:message name="LogClosed" id="24">
+    <field name="shard" id="1" type="uint8"/>
+    <field name="origin" id="2" type="uint8"/>
+    <field name="lastPosition" id="3" type="logPosition"/>
+  </sbe:message>
+
+  <!-- Gateway: ends any query, subscription or operator request. The client chooses each queryId. -->
+  <sbe:message name="QueryRejected" id="30">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="reason" id="2" type="Reason"/>
+    <data name="detail" id="3" type="varText"/>
+  </sbe:message>
+
+  <!-- Client: asks any site for its reports whose requestId or targetRequestId is the given one. -->
+  <sbe:message name="RequestStatusQuery" id="31">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="requestId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway: one part of the answer. No reports means that this site knows nothing of the request. -->
+  <sbe:message name="RequestStatus" id="32">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="cursor"/>
+    <field name="last" id="3" type="BooleanType"/>
+    <data name="reports" id="4" type="varBytes" description="ExecutionReport frames, in history order"/>
+  </sbe:message>
+
+  <!-- Client: looks up one symbol or, if symbol is empty, lists one page of instruments in id order. -->
+  <sbe:message name="InstrumentQuery" id="33">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="firstInstrumentId" id="2" type="int32"/>
+    <field name="symbol" id="3" type="symbol"/>
+  </sbe:message>
+
+  <!-- Gateway: the answer to InstrumentQuery. Ids run from 0; the id and shard of a symbol never change. -->
+  <sbe:message name="InstrumentList" id="34">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentCount" id="2" type="int32" description="The number of instruments on the venue"/>
+    <group name="instruments" id="3">
+      <field name="instrumentId" id="4" type="int32"/>
+      <field name="shard" id="5" type="uint8"/>
+      <field name="halted" id="6" type="BooleanType"/>
+      <field name="symbol" id="7" type="symbol"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: asks for the book once, or subscribes to conflated updates of it. -->
+  <sbe:message name="BookQuery" id="35">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="depth" id="4" type="uint16" description="Price levels per side"/>
+    <field name="updateIntervalMillis" id="5" type="int32" description="Shortest time between updates; 0 for a single answer"/>
+  </sbe:message>
+
+  <!-- Gateway: a whole book, best price first on each side. A subscription repeats it after a change. -->
+  <sbe:message name="Book" id="36">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="halted" id="4" type="BooleanType"/>
+    <group name="levels" id="5">
+      <field name="side" id="6" type="Side"/>
+      <field name="price" id="7" type="price"/>
+      <field name="localQuantity" id="8" type="int64" description="Tradable at this site without waiting"/>
+      <field name="venueQuantity" id="9" type="int64" description="Unfilled at all sites, as far as this site knows"/>
+      <field name="postingCount" id="10" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: ends a book subscription. There is no answer. -->
+  <sbe:message name="Unsubscribe" id="37">
+    <field name="queryId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Client: asks where the quantity of each posting is. A dealer sees its own postings, an operator all. -->
+  <sbe:message name="QuotaQuery" id="38">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+  </sbe:message>
+
+  <!-- Gateway: one part of the answer. issued = filled + retired + shares + reserves + inFlight + inDoubt. -->
+  <sbe:message name="Quota" id="39">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="last" id="4" type="BooleanType"/>
+    <group name="postings" id="5">
+      <field name="accountId" id="6" type="int32"/>
+      <field name="requestId" id="7" type="int64"/>
+      <field name="homeSite" id="8" type="uint8"/>
+      <field name="side" id="9" type="Side"/>
+      <field name="state" id="10" type="PostingState"/>
+      <field name="price" id="11" type="price"/>
+      <field name="issued" id="12" type="int64"/>
+      <field name="filled" id="13" type="int64"/>
+      <field name="retired" id="14" type="int64"/>
+      <field name="shares" id="15" type="siteQuantities"/>
+      <field name="reserves" id="16" type="siteQuantities"/>
+      <field name="inFlight" id="17" type="int64"/>
+      <field name="inDoubt" id="18" type="int64"/>
+      <field name="stranded" id="19" type="int64" description="The part of shares, reserves and inFlight held by unreachable sites"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: reads one page of a shard's history. An operator sees every event, another account only its own. -->
+  <sbe:message name="HistoryQuery" id="40">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="instrumentId" id="3" type="int32" description="-1 for every instrument of the shard"/>
+    <field name="cursor" id="4" type="cursor"/>
+    <field name="view" id="5" type="HistoryView"/>
+    <field name="after" id="6" type="cursor" description="The page starts after this cursor"/>
+    <field name="maxEventCount" id="7" type="int32"/>
+  </sbe:message>
+
+  <!-- Gateway: the answer to HistoryQuery. A page may be short, or empty, before the end is reached. -->
+  <sbe:message name="HistoryPage" id="41">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="nextCursor" id="3" type="cursor" description="The value of after for the next page"/>
+    <field name="frontier" id="4" type="timestamp"/>
+    <field name="endReached" id="5" type="BooleanType"/>
+    <group name="events" id="6">
+      <field name="origin" id="7" type="uint8"/>
+      <field name="position" id="8" type="logPosition"/>
+      <field name="timestamp" id="9" type="timestamp"/>
+      <data name="eventType" id="10" type="varText"/>
+      <data name="fields" id="11" type="varText" description="A JSON object"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: asks for the digest of a shard's stable history. -->
+  <sbe:message name="DigestQuery" id="42">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="throughTimestamp" id="3" type="timestamp" description="0 for the frontier; NOT_CAUGHT_UP if beyond it"/>
+  </sbe:message>
+
+  <!-- Gateway: sites that answer for the same throughTimestamp give the same cursor and digest. -->
+  <sbe:message name="Digest" id="43">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="throughTimestamp" id="3" type="timestamp"/>
+    <field name="cursor" id="4" type="cursor" description="The last event of each origin log that the digest covers"/>
+    <field name="digest" id="5" type="int64"/>
+    <field name="liveCursor" id="6" type="cursor" description="The end of each origin log at this site"/>
+  </sbe:message>
+
+  <!--
+    Operator: one chunk of a named command. Chunks repeat queryId and command; the command runs after the last
+    one.
+  -->
+  <sbe:message name="OperatorRequest" id="50">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="last" id="2" type="BooleanType"/>
+    <data name="command" id="3" type="varText"/>
+    <data name="body" id="4" type="varBytes" description="The concatenated chunks are UTF-8 text, usually JSON"/>
+  </sbe:message>
+
+  <!-- Gateway: one chunk of a command's result. A failed command is answered with QueryRejected. -->
+  <sbe:message name="OperatorResponse" id="51">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="last" id="2" type="BooleanType"/>
+    <data name="body" id="3" type="varBytes"/>
+  </sbe:message>
+</sbe:messageSchema>
