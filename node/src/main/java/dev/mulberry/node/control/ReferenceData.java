@@ -1,0 +1,194 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the venue's instruments, accounts, halts, settings and site orders. The control loop publishes
+ * each version through a volatile field; any thread may read it, and lookups allocate nothing.
+ *
+ * <p>Fields are assigned only by the {@code with} methods, on a copy that has not been published yet.
+ */
+public final class ReferenceData {
+    /** The account, with id 0, whose first secret comes from the cluster's configuration. */
+    public static final String INITIAL_OPERATOR_NAME = "operator";
+
+    private long version;
+    private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
+    private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
+    private boolean venueHalted;
+    private BitSet haltedInstruments = new BitSet();
+    private BitSet disabledAccounts = new BitSet();
+    private SortedMap<String, String> settings = Collections.emptySortedMap();
+    private List<SiteState> sites;
+
+    private ReferenceData(int siteCount) {
+        sites = Collections.nCopies(siteCount, SiteState.INITIAL);
+    }
+
+    private ReferenceData(ReferenceData original) {
+        version = original.version;
+        instruments = original.instruments;
+        accounts = original.accounts;
+        venueHalted = original.venueHalted;
+        haltedInstruments = original.haltedInstruments;
+        disabledAccounts = original.disabledAccounts;
+        settings = original.settings;
+        sites = original.sites;
+    }
+
+    /** Returns version 0, which must be the same on every node of a cluster. */
+    public static ReferenceData createInitial(int siteCount, SecretHash operatorSecretHash) {
+        return new ReferenceData(siteCount)
+                .withAccounts(List.of(new Account(0, INITIAL_OPERATOR_NAME, AccountRole.OPERATOR, operatorSecretHash)));
+    }
+
+    /** Returns the number of changes applied. Versions are comparable within a site, but not between sites. */
+    public long getVersion() {
+        return version;
+    }
+
+    public @Nullable Instrument findInstrument(int instrumentId) {
+        return instruments.findById(instrumentId);
+    }
+
+    public @Nullable Instrument findInstrument(String symbol) {
+        return instruments.findByName(symbol);
+    }
+
+    /** Returns all instruments, indexed by id. */
+    public List<Instrument> getInstruments() {
+        return instruments.getRows();
+    }
+
+    public @Nullable Account findAccount(int accountId) {
+        return accounts.findById(accountId);
+    }
+
+    public @Nullable Account findAccount(String name) {
+        return accounts.findByName(name);
+    }
+
+    /** Returns all accounts, indexed by id. */
+    public List<Account> getAccounts() {
+        return accounts.getRows();
+    }
+
+    public boolean isVenueHalted() {
+        return venueHalted;
+    }
+
+    /** Returns whether the instrument or the whole venue is halted. */
+    public boolean isHalted(int instrumentId) {
+        return venueHalted || haltedInstruments.get(instrumentId);
+    }
+
+    /** Returns the ids, ascending, of the instruments that are halted individually. */
+    public IntStream getHaltedInstrumentIds() {
+        return haltedInstruments.stream();
+    }
+
+    public boolean isDisabled(int accountId) {
+        return disabledAccounts.get(accountId);
+    }
+
+    public IntStream getDisabledAccountIds() {
+        return disabledAccounts.stream();
+    }
+
+    /** Returns the settings that operators have changed. The component that reads a key defines its format. */
+    public SortedMap<String, String> getSettings() {
+        return settings;
+    }
+
+    public int getSiteCount() {
+        return sites.size();
+    }
+
+    public SiteState getSiteState(int site) {
+        return sites.get(site);
+    }
+
+    /** Returns the site that writes instruments, accounts and venue settings: the oldest active one, or -1. */
+    public int getWriterSite() {
+        int writerSite = -1;
+        for (int site = 0; site < sites.size(); site++) {
+            SiteState state = sites.get(site);
+            if (!state.retired()
+                    && (writerSite < 0
+                            || state.incarnation() < sites.get(writerSite).incarnation())) {
+                writerSite = site;
+            }
+        }
+        return writerSite;
+    }
+
+    /** Appends {@code newInstruments}, whose ids must continue the existing ones. */
+    public ReferenceData withInstruments(List<Instrument> newInstruments) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.instruments = instruments.withRows(newInstruments);
+        return copy;
+    }
+
+    /** Replaces the accounts that exist and appends the others, whose ids must continue the existing ones. */
+    public ReferenceData withAccounts(List<Account> changedAccounts) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.accounts = accounts.withRows(changedAccounts);
+        return copy;
+    }
+
+    public ReferenceData withVenueHalted(boolean halted) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.venueHalted = halted;
+        return copy;
+    }
+
+    public ReferenceData withInstrumentHalted(int instrumentId, boolean halted) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.haltedInstruments = copyWithBit(haltedInstruments, instrumentId, halted);
+        return copy;
+    }
+
+    public ReferenceData withAccountDisabled(int accountId, boolean disabled) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.disabledAccounts = copyWithBit(disabledAccounts, accountId, disabled);
+        return copy;
+    }
+
+    /** Sets {@code key}, or removes it if {@code value} is empty. */
+    public ReferenceData withSetting(String key, String value) {
+        SortedMap<String, String> newSettings = new TreeMap<>(settings);
+        newSettings.compute(key, (_, _) -> value.isEmpty() ? null : value);
+        ReferenceData copy = new ReferenceData(this);
+        copy.settings = Collections.unmodifiableSortedMap(newSettings);
+        return copy;
+    }
+
+    public ReferenceData withSiteState(int site, SiteState state) {
+        List<SiteState> newSites = new ArrayList<>(sites);
+        newSites.set(site, state);
+        ReferenceData copy = new ReferenceData(this);
+        copy.sites = newSites;
+        return copy;
+    }
+
+    public ReferenceData withVersion(long newVersion) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.version = newVersion;
+        return copy;
+    }
+
+    private static BitSet copyWithBit(BitSet bits, int index, boolean value) {
+        BitSet copy = (BitSet) bits.clone();
+        copy.set(index, value);
+        return copy;
+    }
+}
