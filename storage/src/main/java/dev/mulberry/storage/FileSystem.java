@@ -33,4 +33,7 @@ public interface FileSystem {
     void delete(String path) throws IOException;
 
     long getUsableBytes() throws IOException;
+
+    /** Returns the block size: an interrupted write damages no block but the ones it touches. */
+    int getBlockBytes();
 }

@@ -10,6 +10,7 @@ import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class LocalFile implements StorageFile {
     }
 
     private static FileChannel openDirect(Path path) throws IOException {
+        if (LocalFileSystem.BLOCK_BYTES % Files.getFileStore(path.getParent()).getBlockSize() != 0) {
+            return FileChannel.open(path, READ, WRITE, CREATE, DSYNC);
+        }
         try {
             // Naming this exported JDK class in source causes a compiler warning that cannot be suppressed.
             OpenOption direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")

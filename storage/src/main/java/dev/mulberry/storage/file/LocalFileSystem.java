@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** A data directory on the local disk. Thread-safe. */
 public final class LocalFileSystem implements FileSystem {
+    static final int BLOCK_BYTES = 4096;
+
     private final Path root;
 
     /** Uses {@code root} as the data directory, creating it if necessary. */
@@ -81,6 +83,11 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public long getUsableBytes() throws IOException {
         return Files.getFileStore(root).getUsableSpace();
+    }
+
+    @Override
+    public int getBlockBytes() {
+        return BLOCK_BYTES;
     }
 
     /** Makes the creation, renaming or deletion of {@code path} durable. */

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /** The contents of one in-memory file, with the undo log that returns it to its last synced state. */
 final class MemoryFile {
-    private static final int SECTOR_BYTES = 512;
+    static final int SECTOR_BYTES = 512;
 
     /** What a write or truncation replaced. */
     @SuppressWarnings("ArrayRecordComponent")

@@ -62,6 +62,11 @@ public final class MemoryFileSystem implements FileSystem {
         return Math.max(0, capacityBytes - getUsedBytes());
     }
 
+    @Override
+    public int getBlockBytes() {
+        return MemoryFile.SECTOR_BYTES;
+    }
+
     public long getUsedBytes() {
         return files.values().stream().mapToLong(MemoryFile::getSize).sum();
     }

@@ -1,0 +1,73 @@
+package dev.mulberry.storage.history;
+
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.FormatHeader;
+import dev.mulberry.storage.StorageFile;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Walks the blocks of one segment. Everything it returns is verified; damage is a {@link CorruptDataException}. */
+final class BlockCursor implements Closeable {
+    private final StorageFile file;
+    private LogPosition position;
+    private long fileOffset;
+
+    BlockCursor(StorageFile file, Segment segment) {
+        this.file = file;
+        position = segment.previous();
+    }
+
+    /** Returns the log's position before the current block. */
+    LogPosition getPosition() {
+        return position;
+    }
+
+    long getFileOffset() {
+        return fileOffset;
+    }
+
+    BlockHeader readHeader() throws IOException {
+        BlockHeader header = BlockHeader.readFrom(file, fileOffset);
+        if (!header.previous().equals(position)) {
+            throw new CorruptDataException("history block follows " + header.previous() + ", expected " + position);
+        }
+        return header;
+    }
+
+    KeyFilter readFilter(BlockHeader header) throws IOException {
+        return new KeyFilter(readSection(BlockHeader.SIZE_BYTES, header.getFilterBytes(), header.filterChecksum()));
+    }
+
+    EventBatch readEvents(BlockHeader header) throws IOException {
+        return BlockCodec.decodeBlock(header, readBody(header));
+    }
+
+    /** Verifies the current block's checksums without decompressing it. */
+    void verifyBlock(BlockHeader header) throws IOException {
+        readFilter(header);
+        readBody(header);
+    }
+
+    /** Moves past the current block. */
+    void advance(BlockHeader header) {
+        position = header.last();
+        fileOffset += header.getBlockBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private byte[] readBody(BlockHeader header) throws IOException {
+        return readSection(header.getBodyOffset(), header.bodyBytes(), header.bodyChecksum());
+    }
+
+    private byte[] readSection(int offset, int length, int expectedChecksum) throws IOException {
+        byte[] bytes = file.readExactly(fileOffset + offset, length);
+        if (FormatHeader.computeChecksum(bytes, 0, length) != expectedChecksum) {
+            throw new CorruptDataException("history block after " + position + " does not match its checksum");
+        }
+        return bytes;
+    }
+}

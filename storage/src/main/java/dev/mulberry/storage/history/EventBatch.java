@@ -1,0 +1,84 @@
+package dev.mulberry.storage.history;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Events in ascending index order, in two flat arrays that grow on demand and keep their size when cleared. */
+final class EventBatch {
+    // The words of one row.
+    private static final int INDEX = 0;
+    private static final int RUNNING_HASH = 1;
+    private static final int TIMESTAMP = 2;
+    private static final int ACCOUNTS = 3;
+    private static final int INSTRUMENT_AND_END_OFFSET = 4;
+    private static final int ROW_WORDS = 5;
+
+    private final ExpandableArrayBuffer payload = new ExpandableArrayBuffer();
+    private long[] rows = new long[ROW_WORDS];
+    private int eventCount;
+    private int payloadBytes;
+
+    void add(HistoryEvent event) {
+        int start = eventCount * ROW_WORDS;
+        if (start == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * rows.length);
+        }
+        payload.putBytes(payloadBytes, event.getBuffer(), event.getOffset(), event.getLength());
+        payloadBytes += event.getLength();
+        rows[start + INDEX] = event.getIndex();
+        rows[start + RUNNING_HASH] = event.getRunningHash();
+        rows[start + TIMESTAMP] = event.getTimestamp();
+        rows[start + ACCOUNTS] = packInts(event.getFirstAccount(), event.getSecondAccount());
+        rows[start + INSTRUMENT_AND_END_OFFSET] = packInts(event.getInstrument(), payloadBytes);
+        eventCount++;
+    }
+
+    /** Points {@code event} at the event in {@code row}, and returns it. */
+    HistoryEvent getEvent(int row, HistoryEvent event) {
+        int start = Objects.checkIndex(row, eventCount) * ROW_WORDS;
+        long accounts = rows[start + ACCOUNTS];
+        long instrumentAndEndOffset = rows[start + INSTRUMENT_AND_END_OFFSET];
+        int offset = row == 0 ? 0 : (int) rows[start - ROW_WORDS + INSTRUMENT_AND_END_OFFSET];
+        return event.setPosition(rows[start + INDEX], rows[start + RUNNING_HASH])
+                .setTimestamp(rows[start + TIMESTAMP])
+                .setKeys(getHighInt(accounts), (int) accounts, getHighInt(instrumentAndEndOffset))
+                .setBytes(payload, offset, (int) instrumentAndEndOffset - offset);
+    }
+
+    int getEventCount() {
+        return eventCount;
+    }
+
+    /** Returns the index of the first event, or {@link Long#MAX_VALUE} if there is none. */
+    long getFirstIndex() {
+        return eventCount == 0 ? Long.MAX_VALUE : rows[INDEX];
+    }
+
+    /** Returns the log's position at the last event of a non-empty batch. */
+    LogPosition getLastPosition() {
+        int start = (eventCount - 1) * ROW_WORDS;
+        return new LogPosition(rows[start + INDEX], rows[start + RUNNING_HASH]);
+    }
+
+    int getPayloadBytes() {
+        return payloadBytes;
+    }
+
+    int getSizeBytes() {
+        return eventCount * ROW_WORDS * Long.BYTES + payloadBytes;
+    }
+
+    void clear() {
+        eventCount = 0;
+        payloadBytes = 0;
+    }
+
+    private static long packInts(int high, int low) {
+        return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+    }
+
+    private static int getHighInt(long word) {
+        return (int) (word >> Integer.SIZE);
+    }
+}

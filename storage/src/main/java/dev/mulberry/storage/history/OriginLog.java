@@ -1,0 +1,177 @@
+package dev.mulberry.storage.history;
+
+import dev.mulberry.storage.BackgroundExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * One site's events in one shard, indexed from 1 without gaps. Confined to the shard's loop; no method blocks.
+ *
+ * <p>Events are appended to the <em>tail</em>, a few blocks in memory that also serve reads of recent events. A full
+ * block is sealed and lent to a background task that compresses and writes it. The loop reuses a block only after that
+ * task has completed. Tasks run in order, so a background read finds on disk every block that has left the tail.
+ */
+public final class OriginLog {
+    private static final int MAX_UNWRITTEN_BLOCK_COUNT = 64;
+
+    /** Oldest first. The last block is open; the {@link #unwrittenBlockCount} before it are being written. */
+    private final List<EventBatch> tail = new ArrayList<>();
+
+    private final HistoryEvent view = new HistoryEvent();
+    private final StoredLog storedLog;
+    private final BackgroundExecutor executor;
+    private final HistorySettings settings;
+    private final Runnable damageListener;
+    private LogPosition startPosition;
+    private long lastIndex;
+    private long runningHash;
+    private int unwrittenBlockCount;
+    private boolean isClosed;
+
+    OriginLog(StoredLog storedLog, BackgroundExecutor executor, HistorySettings settings, Runnable damageListener) {
+        this.storedLog = storedLog;
+        this.executor = executor;
+        this.settings = settings;
+        this.damageListener = damageListener;
+        startPosition = storedLog.getStartPosition();
+        resetTail(storedLog.getLastPosition());
+    }
+
+    /** Returns the position before the oldest event that retention has kept. */
+    public LogPosition getStartPosition() {
+        return startPosition;
+    }
+
+    public long getLastIndex() {
+        return lastIndex;
+    }
+
+    public long getRunningHash() {
+        return runningHash;
+    }
+
+    /** Copies the next event into the log. In steady state it allocates only the task that writes a full block. */
+    public void append(HistoryEvent event) {
+        if (isClosed || event.getIndex() != lastIndex + 1) {
+            throw new IllegalStateException(
+                    "cannot append index " + event.getIndex() + ": lastIndex=" + lastIndex + " isClosed=" + isClosed);
+        }
+        EventBatch openBlock = tail.getLast();
+        openBlock.add(event);
+        lastIndex = event.getIndex();
+        runningHash = event.getRunningHash();
+        if (openBlock.getSizeBytes() >= settings.blockBytes()) {
+            sealBlock();
+        }
+    }
+
+    /** Points {@code event} at the event with {@code index} if that is in memory, and returns whether it is. */
+    public boolean readRecent(long index, HistoryEvent event) {
+        for (int i = tail.size() - 1; i >= 0 && index <= lastIndex; i--) {
+            EventBatch block = tail.get(i);
+            if (index >= block.getFirstIndex()) {
+                block.getEvent((int) (index - block.getFirstIndex()), event);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Reads one page from memory or disk. {@code callback} runs on the loop, after this call has returned. */
+    public void read(HistoryQuery query, Consumer<HistoryPage> callback) {
+        HistoryPage page = new HistoryPage(query);
+        if (isClosed) {
+            page.setStatus(HistoryPage.Status.UNAVAILABLE);
+        } else if (query.fromIndex() > lastIndex || readRecent(query.fromIndex(), view)) {
+            tail.forEach(page::scanBlock);
+        } else {
+            executor.execute(() -> storedLog.fillPage(page), () -> completeStoredRead(page, callback));
+            return;
+        }
+        executor.submit(() -> page, callback);
+    }
+
+    /** Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here. */
+    public void readRunningHash(long index, Consumer<OptionalLong> callback) {
+        LogPosition start = index == 0 ? LogPosition.START : startPosition;
+        if (index <= start.index()) {
+            executor.submit(
+                    () -> index == start.index() ? OptionalLong.of(start.runningHash()) : OptionalLong.empty(),
+                    callback);
+            return;
+        }
+        read(
+                HistoryQuery.ofRange(index, index, 1),
+                page -> callback.accept(
+                        page.getEventCount() == 0
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(page.getEvent(0).getRunningHash())));
+    }
+
+    /** Archives all events and continues after {@code position}, when peers no longer retain the events in between. */
+    public void skipTo(LogPosition position) {
+        if (position.index() <= lastIndex) {
+            throw new IllegalArgumentException(position + " is not after lastIndex " + lastIndex);
+        }
+        sealBlock();
+        startPosition = position;
+        resetTail(position);
+        executor.execute(() -> storedLog.restartAt(position), () -> {});
+    }
+
+    /**
+     * Moves the oldest segment files to the {@code archive} directory, as far as all their events are within both
+     * limits. {@code maxIndex} must not exceed the position of the latest durable snapshot.
+     */
+    public void archive(long maxIndex, long maxTimestamp) {
+        executor.submit(() -> storedLog.archiveSegments(maxIndex, maxTimestamp), position -> {
+            if (position.index() > startPosition.index()) {
+                startPosition = position;
+            }
+        });
+    }
+
+    boolean isBacklogged() {
+        return unwrittenBlockCount >= MAX_UNWRITTEN_BLOCK_COUNT;
+    }
+
+    void sync(Runnable callback) {
+        sealBlock();
+        executor.execute(storedLog::syncBlocks, callback);
+    }
+
+    void markClosed() {
+        isClosed = true;
+    }
+
+    private void completeStoredRead(HistoryPage page, Consumer<HistoryPage> callback) {
+        callback.accept(page);
+        if (page.getStatus() == HistoryPage.Status.UNAVAILABLE && !isClosed) {
+            damageListener.run();
+        }
+    }
+
+    private void sealBlock() {
+        EventBatch block = tail.getLast();
+        if (block.getEventCount() == 0) {
+            return;
+        }
+        unwrittenBlockCount++;
+        executor.execute(() -> storedLog.appendBlock(block), () -> unwrittenBlockCount--);
+        EventBatch writtenBlock = null;
+        while (tail.size() >= settings.tailBlockCount() && tail.size() > unwrittenBlockCount) {
+            writtenBlock = tail.removeFirst();
+            writtenBlock.clear();
+        }
+        tail.add(writtenBlock == null ? new EventBatch() : writtenBlock);
+    }
+
+    private void resetTail(LogPosition position) {
+        lastIndex = position.index();
+        runningHash = position.runningHash();
+        tail.clear();
+        tail.add(new EventBatch());
+    }
+}

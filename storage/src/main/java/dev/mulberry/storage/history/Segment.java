@@ -1,0 +1,34 @@
+package dev.mulberry.storage.history;
+
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive blocks. Its name holds these fields, so a directory listing is the top level of the index by
+ * event index and by time. A segment ends where the next one starts, whatever else its file contains.
+ *
+ * @param previous the log's position before the segment's first event
+ * @param timestampBound no event of an earlier segment has a greater timestamp
+ */
+record Segment(LogPosition previous, long timestampBound) {
+    private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})\\.events");
+
+    /** Returns null if {@code fileName} is not a segment's. */
+    static @Nullable Segment parseFileName(String fileName) {
+        Matcher matcher = FILE_NAME.matcher(fileName);
+        if (!matcher.matches()) {
+            return null;
+        }
+        LogPosition previous = new LogPosition(
+                HexFormat.fromHexDigitsToLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
+        return new Segment(previous, HexFormat.fromHexDigitsToLong(matcher.group(3)));
+    }
+
+    String formatPath(String directory) {
+        HexFormat hex = HexFormat.of();
+        return directory + "/" + hex.toHexDigits(previous.index()) + "-" + hex.toHexDigits(previous.runningHash()) + "-"
+                + hex.toHexDigits(timestampBound) + ".events";
+    }
+}

@@ -1,0 +1,134 @@
+package dev.mulberry.storage.history;
+
+import static dev.mulberry.storage.history.HistoryEvent.NO_KEY;
+
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.StorageFile;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sealed blocks of one origin log on disk. All methods block; after construction only background tasks call them. */
+final class StoredLog {
+    /** Bounds the time for which one read delays the tasks behind it. */
+    private static final int MAX_DECODED_BLOCKS_PER_READ = 16;
+
+    private final SegmentDirectory directory;
+    private final List<Segment> segments;
+    private final int segmentBytes;
+    private LogPosition lastPosition;
+    /** The last segment, open only while it has unsynced blocks. */
+    private @Nullable StorageFile unsyncedFile;
+
+    StoredLog(SegmentDirectory directory, HistorySettings settings, LogPosition expected) throws IOException {
+        this.directory = directory;
+        segments = directory.getSegments();
+        segmentBytes = settings.segmentBytes();
+        lastPosition = new LogRecovery(directory).recoverLog(expected, settings.verifiedBytes());
+    }
+
+    LogPosition getStartPosition() {
+        return segments.isEmpty() ? LogPosition.START : segments.getFirst().previous();
+    }
+
+    LogPosition getLastPosition() {
+        return lastPosition;
+    }
+
+    void appendBlock(EventBatch block) throws IOException {
+        if (segments.isEmpty() || getWritableFile().getSizeBytes() >= segmentBytes) {
+            syncBlocks();
+            directory.startSegment(new Segment(
+                    lastPosition, block.getEvent(0, new HistoryEvent()).getTimestamp()));
+        }
+        byte[] bytes = BlockCodec.encodeBlock(lastPosition, block);
+        StorageFile file = getWritableFile();
+        file.write(file.getSizeBytes(), bytes, 0, bytes.length);
+        lastPosition = block.getLastPosition();
+    }
+
+    /** Makes all appended blocks durable, and leaves no file open. */
+    void syncBlocks() throws IOException {
+        if (unsyncedFile != null) {
+            unsyncedFile.sync();
+            unsyncedFile.close();
+            unsyncedFile = null;
+        }
+    }
+
+    /** Archives all events, and continues the log after {@code position}. */
+    void restartAt(LogPosition position) throws IOException {
+        syncBlocks();
+        while (!segments.isEmpty()) {
+            directory.archiveFirstSegment();
+        }
+        directory.startSegment(new Segment(position, Long.MIN_VALUE));
+        unsyncedFile = directory.openLastSegment();
+        lastPosition = position;
+    }
+
+    /** Archives the oldest segments whose events are all within both limits, and returns the new start position. */
+    LogPosition archiveSegments(long maxIndex, long maxTimestamp) throws IOException {
+        while (segments.size() > 1
+                && segments.get(1).previous().index() <= maxIndex
+                && segments.get(1).timestampBound() <= maxTimestamp) {
+            directory.archiveFirstSegment();
+        }
+        return getStartPosition();
+    }
+
+    /** Advances {@code page} through part of one segment. */
+    void fillPage(HistoryPage page) throws IOException {
+        if (page.getNextIndex() <= getStartPosition().index()) {
+            page.setStatus(HistoryPage.Status.EXPIRED);
+            return;
+        }
+        int segmentIndex = 0;
+        while (segmentIndex + 1 < segments.size() && canSkipTo(segments.get(segmentIndex + 1), page)) {
+            segmentIndex++;
+        }
+        Segment segment = segments.get(segmentIndex);
+        LogPosition end = segmentIndex + 1 < segments.size()
+                ? segments.get(segmentIndex + 1).previous()
+                : lastPosition;
+        page.skipThrough(segment.previous().index());
+        try (BlockCursor cursor = directory.openCursor(segment)) {
+            scanBlocks(cursor, end.index(), page);
+        } catch (CorruptDataException e) {
+            page.setStatus(HistoryPage.Status.UNAVAILABLE);
+            directory.createDamageMarker();
+        }
+    }
+
+    private static boolean canSkipTo(Segment segment, HistoryPage page) {
+        return segment.previous().index() < page.getNextIndex()
+                || segment.timestampBound() < page.getQuery().minTimestamp();
+    }
+
+    private static void scanBlocks(BlockCursor cursor, long lastIndex, HistoryPage page) throws IOException {
+        HistoryQuery query = page.getQuery();
+        boolean hasKeys = query.account() != NO_KEY || query.instrument() != NO_KEY;
+        int decodedCount = 0;
+        while (cursor.getPosition().index() < lastIndex
+                && !page.isFinished()
+                && decodedCount < MAX_DECODED_BLOCKS_PER_READ) {
+            BlockHeader header = cursor.readHeader();
+            if (header.last().index() >= page.getNextIndex()
+                    && header.lastTimestamp() >= query.minTimestamp()
+                    && (!hasKeys || cursor.readFilter(header).mayMatch(query))) {
+                page.scanBlock(cursor.readEvents(header));
+                decodedCount++;
+            } else {
+                page.skipThrough(header.last().index());
+            }
+            cursor.advance(header);
+        }
+    }
+
+    private StorageFile getWritableFile() throws IOException {
+        if (unsyncedFile == null) {
+            unsyncedFile = directory.openLastSegment();
+        }
+        return unsyncedFile;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.mulberry.storage.snapshot;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.StorageFile;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest snapshot of each group. A new one replaces the old atomically, and only once it is durable.
+ *
+ * <p>Contents are compressed, because state tables are mostly zeros and the disk is shared with commits. All methods
+ * block. The store keeps no state of its own, so different groups may use it from different threads.
+ */
+public final class SnapshotStore {
+    private static final String DIRECTORY = "snapshots";
+    private static final String CURRENT_SUFFIX = ".snapshot";
+    private static final String PARTIAL_SUFFIX = ".partial";
+    private static final String INCOMING_SUFFIX = ".incoming";
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int WRITE_BYTES = 128 * 1024;
+
+    /** Produces a snapshot's contents. The stream is buffered. */
+    @FunctionalInterface
+    public interface ContentWriter {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    /** Consumes contents whose checksum has already been verified. The stream is buffered. */
+    @FunctionalInterface
+    public interface ContentReader<T> {
+        T readFrom(InputStream input) throws IOException;
+    }
+
+    private final FileSystem fileSystem;
+
+    public SnapshotStore(FileSystem fileSystem) {
+        this.fileSystem = fileSystem;
+    }
+
+    /** Returns the groups that have a snapshot, in ascending order. */
+    public List<Integer> listGroups() throws IOException {
+        return fileSystem.listFiles(DIRECTORY).stream()
+                .filter(name -> name.matches("[0-9]{1,3}\\" + CURRENT_SUFFIX))
+                .map(name -> Integer.valueOf(name.substring(0, name.indexOf('.'))))
+                .sorted()
+                .toList();
+    }
+
+    /** Durably replaces the snapshot of {@code group}. */
+    public void write(int group, ContentWriter writer) throws IOException {
+        String path = getPath(group, PARTIAL_SUFFIX);
+        try (StorageFile file = fileSystem.open(path, OpenMode.PACED)) {
+            file.truncate(0);
+            CRC32C checksum = new CRC32C();
+            OutputStream compressed = new BufferedOutputStream(
+                    new CheckedOutputStream(new ContentOutputStream(file), checksum), WRITE_BYTES);
+            try (OutputStream output = new BufferedOutputStream(
+                    new ZstdOutputStreamNoFinalizer(compressed, RecyclingBufferPool.INSTANCE, COMPRESSION_LEVEL))) {
+                writer.writeTo(output);
+            }
+            new SnapshotTrailer(file.getSizeBytes(), (int) checksum.getValue()).writeTo(file);
+            file.sync();
+        }
+        fileSystem.move(path, getPath(group, CURRENT_SUFFIX));
+    }
+
+    /**
+     * Reads the snapshot of {@code group}, or returns null if it has none.
+     *
+     * @throws CorruptDataException if it is damaged; {@code reader} is then not called
+     */
+    public <T> @Nullable T read(int group, ContentReader<T> reader) throws IOException {
+        String path = getPath(group, CURRENT_SUFFIX);
+        return fileSystem.exists(path) ? readFile(path, reader) : null;
+    }
+
+    /**
+     * Returns up to {@code maxLength} bytes of the snapshot file, none if {@code offset} is past its end, or null if
+     * {@code group} has no snapshot. The receiver verifies the contents.
+     *
+     * @throws CorruptDataException if the file's trailer is damaged
+     */
+    public @Nullable SnapshotChunk readChunk(int group, long offset, int maxLength) throws IOException {
+        String path = getPath(group, CURRENT_SUFFIX);
+        if (!fileSystem.exists(path)) {
+            return null;
+        }
+        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+            long totalBytes = file.getSizeBytes();
+            byte[] bytes = file.readExactly(offset, Math.clamp(totalBytes - offset, 0, maxLength));
+            return new SnapshotChunk(SnapshotTrailer.readFrom(file).getSnapshotId(), totalBytes, offset, bytes);
+        }
+    }
+
+    /** Stores the next chunk of an incoming snapshot beside the current one. Offset 0 starts a new transfer. */
+    public void writeIncomingChunk(int group, long offset, byte[] bytes) throws IOException {
+        try (StorageFile file = fileSystem.open(getPath(group, INCOMING_SUFFIX), OpenMode.PACED)) {
+            file.truncate(offset);
+            file.write(offset, bytes, 0, bytes.length);
+        }
+    }
+
+    /**
+     * Reads the completely received snapshot without installing it.
+     *
+     * @throws CorruptDataException if it is damaged or incomplete
+     */
+    public <T> T readIncoming(int group, ContentReader<T> reader) throws IOException {
+        return readFile(getPath(group, INCOMING_SUFFIX), reader);
+    }
+
+    /** Durably makes the snapshot that {@link #readIncoming} verified the current one. */
+    public void commitIncoming(int group) throws IOException {
+        String path = getPath(group, INCOMING_SUFFIX);
+        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+            file.sync();
+        }
+        fileSystem.move(path, getPath(group, CURRENT_SUFFIX));
+    }
+
+    /** Deletes every file of a group that has left this node. */
+    public void delete(int group) throws IOException {
+        for (String suffix : List.of(CURRENT_SUFFIX, PARTIAL_SUFFIX, INCOMING_SUFFIX)) {
+            fileSystem.delete(getPath(group, suffix));
+        }
+    }
+
+    private <T> T readFile(String path, ContentReader<T> reader) throws IOException {
+        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+            SnapshotTrailer trailer = SnapshotTrailer.readFrom(file);
+            CRC32C checksum = new CRC32C();
+            new CheckedInputStream(new ContentInputStream(file, trailer.contentBytes()), checksum)
+                    .transferTo(OutputStream.nullOutputStream());
+            if ((int) checksum.getValue() != trailer.contentChecksum()) {
+                throw new CorruptDataException(path + " does not match its checksum");
+            }
+            try (InputStream input = new BufferedInputStream(new ZstdInputStreamNoFinalizer(
+                    new ContentInputStream(file, trailer.contentBytes()), RecyclingBufferPool.INSTANCE))) {
+                return reader.readFrom(input);
+            }
+        }
+    }
+
+    private static String getPath(int group, String suffix) {
+        return DIRECTORY + "/" + group + suffix;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.mulberry.storage.wal;
+
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.StorageFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Start-up recovery: replays the longest intact prefix of the live segments and deletes whatever follows it.
+ *
+ * <p>Only one write is ever in flight, so an invalid batch followed by a newer one is damage. An invalid last batch is
+ * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
+ * possible loss of the log's end, and the damage flag only informs the operator.
+ */
+final class LogReplay {
+    /** A file and the newest intact header found in it. */
+    private record Segment(String path, BatchHeader header) {}
+
+    /** Where writing resumes. */
+    record Result(long firstLiveSegmentNumber, long lastSegmentNumber, long nextBatchNumber, boolean isDamaged) {}
+
+    private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+    private final FileSystem fileSystem;
+    private final SegmentFiles files;
+    private final RecordHandler recordHandler;
+    private final Runnable segmentEndHandler;
+    private long nextBatchNumber;
+    private boolean isDamaged;
+
+    LogReplay(FileSystem fileSystem, SegmentFiles files, RecordHandler recordHandler, Runnable segmentEndHandler) {
+        this.fileSystem = fileSystem;
+        this.files = files;
+        this.recordHandler = recordHandler;
+        this.segmentEndHandler = segmentEndHandler;
+    }
+
+    /** Replays the log and adds the files that remain to the pool. */
+    Result replayLog() throws IOException {
+        for (String name : fileSystem.listFiles(SegmentFiles.DIRECTORY)) {
+            identifyFile(SegmentFiles.DIRECTORY + "/" + name);
+        }
+        if (segments.isEmpty()) {
+            return new Result(1, 0, 0, isDamaged);
+        }
+        long firstLiveNumber = segments.lastEntry().getValue().header.firstLiveSegmentNumber();
+        long lastNumber = replayLiveSegments(firstLiveNumber);
+        for (Map.Entry<Long, Segment> entry : segments.entrySet()) {
+            Segment segment = entry.getValue();
+            if (entry.getKey() <= lastNumber) {
+                files.addExistingFile(segment.path, entry.getKey());
+            } else {
+                isDamaged |= entry.getKey() > lastNumber + 1;
+                fileSystem.delete(segment.path);
+            }
+        }
+        return new Result(firstLiveNumber, lastNumber, nextBatchNumber, isDamaged);
+    }
+
+    private void identifyFile(String path) throws IOException {
+        byte[] start = readFile(path, BatchHeader.SIZE_BYTES);
+        if (Arrays.equals(start, new byte[BatchHeader.SIZE_BYTES])) {
+            files.addExistingFile(path, SegmentFiles.UNUSED);
+            return;
+        }
+        BatchHeader header = BatchHeader.decode(start, 0, start.length);
+        if (header == null) {
+            header = findNewestHeader(readFile(path, Integer.MAX_VALUE), 0);
+        }
+        if (header == null || segments.putIfAbsent(header.segmentNumber(), new Segment(path, header)) != null) {
+            fileSystem.delete(path);
+        }
+    }
+
+    /** Returns the number of the last segment that contributed a batch. */
+    private long replayLiveSegments(long firstLiveNumber) throws IOException {
+        for (long number = firstLiveNumber; ; number++) {
+            Segment segment = segments.get(number);
+            if (segment != null && number == firstLiveNumber) {
+                nextBatchNumber = segment.header.batchNumber();
+            }
+            if (segment == null || !replaySegment(number, readFile(segment.path, Integer.MAX_VALUE))) {
+                return number - 1;
+            }
+            segmentEndHandler.run();
+        }
+    }
+
+    /** Returns whether the segment continues the log with at least one batch. */
+    private boolean replaySegment(long segmentNumber, byte[] bytes) throws IOException {
+        int offset = 0;
+        BatchHeader header = BatchHeader.decode(bytes, offset, bytes.length);
+        while (header != null
+                && header.segmentNumber() == segmentNumber
+                && header.batchNumber() == nextBatchNumber
+                && header.hasIntactPayload(bytes, offset)) {
+            replayRecords(new UnsafeBuffer(bytes, offset + BatchHeader.SIZE_BYTES, header.payloadBytes()));
+            nextBatchNumber++;
+            offset += header.paddedBytes();
+            header = BatchHeader.decode(bytes, offset, bytes.length);
+        }
+        Segment successor = segments.get(segmentNumber + 1);
+        if (successor == null || successor.header.batchNumber() != nextBatchNumber) {
+            BatchHeader later = findNewestHeader(bytes, offset + fileSystem.getBlockBytes());
+            isDamaged |= successor != null || (later != null && later.segmentNumber() == segmentNumber);
+        }
+        return offset > 0;
+    }
+
+    private void replayRecords(UnsafeBuffer payload) {
+        int offset = 0;
+        while (offset < payload.capacity()) {
+            int length = RecordHeader.getLength(payload, offset);
+            recordHandler.onRecord(
+                    RecordHeader.getGroup(payload, offset), payload, offset + RecordHeader.SIZE_BYTES, length);
+            offset += RecordHeader.SIZE_BYTES + length;
+        }
+    }
+
+    private @Nullable BatchHeader findNewestHeader(byte[] bytes, int startOffset) throws IOException {
+        BatchHeader newest = null;
+        for (int offset = startOffset; offset < bytes.length; offset += fileSystem.getBlockBytes()) {
+            BatchHeader header = BatchHeader.decode(bytes, offset, bytes.length);
+            if (header != null && (newest == null || header.segmentNumber() > newest.segmentNumber())) {
+                newest = header;
+            }
+        }
+        return newest;
+    }
+
+    private byte[] readFile(String path, int maxBytes) throws IOException {
+        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+            return file.readExactly(0, (int) Math.min(maxBytes, file.getSizeBytes()));
+        }
+    }
+}

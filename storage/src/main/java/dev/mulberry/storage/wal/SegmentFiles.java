@@ -1,0 +1,80 @@
+package dev.mulberry.storage.wal;
+
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.StorageFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The pool of open segment files, ordered by the segment that each holds.
+ *
+ * <p>Files are filled with zeros once and then overwritten in rotation, and their names never change. A commit
+ * therefore updates no file system metadata, which halves its latency.
+ */
+final class SegmentFiles implements Closeable {
+    static final String DIRECTORY = "wal";
+    /** The segment number of a file that holds none. Real numbers start at 1. */
+    static final long UNUSED = 0;
+
+    private static final int MAX_PREWRITE_BYTES = 1 << 20;
+
+    private record Entry(StorageFile file, long segmentNumber) {}
+
+    private final Deque<Entry> entries = new ArrayDeque<>();
+    private final FileSystem fileSystem;
+
+    SegmentFiles(FileSystem fileSystem) {
+        this.fileSystem = fileSystem;
+    }
+
+    /** Adds an existing file that holds a newer segment than those added before. */
+    void addExistingFile(String path, long segmentNumber) throws IOException {
+        StorageFile file = fileSystem.open(path, OpenMode.DIRECT);
+        entries.addLast(new Entry(file, segmentNumber));
+        // The previous process may have died between a write and its sync, and replay has seen that write.
+        file.sync();
+    }
+
+    /** Creates zero-filled files until there are {@code fileCount}. */
+    void prewriteFiles(int fileCount, int segmentBytes) throws IOException {
+        byte[] zeros = new byte[Math.min(segmentBytes, MAX_PREWRITE_BYTES)];
+        while (entries.size() < fileCount) {
+            StorageFile file = createFile();
+            entries.addFirst(new Entry(file, UNUSED));
+            for (int position = 0; position < segmentBytes; position += zeros.length) {
+                file.write(position, zeros, 0, Math.min(zeros.length, segmentBytes - position));
+            }
+            file.sync();
+        }
+    }
+
+    /**
+     * Returns the file for a new segment: the oldest one if its segment is below {@code firstProtectedNumber}, and
+     * otherwise a new one that grows as it is written.
+     */
+    StorageFile acquireFile(long segmentNumber, long firstProtectedNumber) throws IOException {
+        StorageFile file =
+                entries.getFirst().segmentNumber < firstProtectedNumber ? entries.removeFirst().file : createFile();
+        entries.addLast(new Entry(file, segmentNumber));
+        return file;
+    }
+
+    private StorageFile createFile() throws IOException {
+        for (int fileNumber = 0; ; fileNumber++) {
+            String path = DIRECTORY + "/" + fileNumber + ".log";
+            if (!fileSystem.exists(path)) {
+                return fileSystem.open(path, OpenMode.DIRECT);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Entry entry : entries) {
+            entry.file.close();
+        }
+    }
+}
