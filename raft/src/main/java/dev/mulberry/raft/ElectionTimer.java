@@ -1,0 +1,81 @@
+package dev.mulberry.raft;
+
+import java.util.List;
+
+/**
+ * Decides when a follower suspects its leader and when it stands. Followers stand in an agreed order, one stagger
+ * interval apart, instead of after random timeouts: the first needs no delay, and votes rarely split.
+ */
+final class ElectionTimer {
+    private final ReplicaState state;
+    private final RaftSettings settings;
+    private long silenceDeadlineNanos;
+    private long electionDeadlineNanos;
+    private long contactExpiryNanos = Long.MIN_VALUE;
+    private boolean postponed;
+
+    ElectionTimer(ReplicaState state) {
+        this.state = state;
+        settings = state.settings;
+        restart();
+    }
+
+    void restart() {
+        silenceDeadlineNanos = state.nowNanos + settings.electionTimeoutNanos();
+        electionDeadlineNanos = RaftGroup.NO_DEADLINE;
+        postponed = false;
+    }
+
+    /** Records a leader's message or a vote. The contact expires early, since peers last heard the leader earlier. */
+    void onContact() {
+        restart();
+        contactExpiryNanos = silenceDeadlineNanos - settings.heartbeatIntervalNanos();
+    }
+
+    boolean hasRecentContact() {
+        return state.nowNanos < contactExpiryNanos;
+    }
+
+    boolean isLeaderSilent() {
+        return state.nowNanos >= silenceDeadlineNanos;
+    }
+
+    boolean isElectionDue() {
+        return state.nowNanos >= electionDeadlineNanos;
+    }
+
+    long getDeadlineNanos() {
+        return Math.min(silenceDeadlineNanos, electionDeadlineNanos);
+    }
+
+    /**
+     * Schedules this replica's candidacy by its rank. All followers rotate the voters by the lost leader's random
+     * nonce, which spreads the groups of a failed node over the survivors. Those that are unfit to lead go last.
+     */
+    void scheduleElection(int lostLeaderId, long leaderNonce) {
+        List<Integer> successors = state.log.getConfiguration().getOtherVoters(lostLeaderId);
+        int rank = successors.isEmpty()
+                ? 0
+                : Math.floorMod(leaderNonce + successors.indexOf(state.nodeId), successors.size());
+        boolean fitToLead = state.isCaughtUp() && !state.preferNotToLead;
+        scheduleElectionNow();
+        electionDeadlineNanos +=
+                rank * settings.electionStaggerNanos() + (fitToLead ? 0 : settings.heartbeatIntervalNanos());
+    }
+
+    void scheduleElectionNow() {
+        silenceDeadlineNanos = RaftGroup.NO_DEADLINE;
+        contactExpiryNanos = Long.MIN_VALUE;
+        electionDeadlineNanos = state.nowNanos;
+    }
+
+    /** Gives another's election time to finish. Only once, because that candidate may be unable to hear responses. */
+    void postponeOnce() {
+        if (!postponed) {
+            postponed = true;
+            long earliestNanos = state.nowNanos + settings.heartbeatIntervalNanos();
+            silenceDeadlineNanos = Math.max(silenceDeadlineNanos, earliestNanos);
+            electionDeadlineNanos = Math.max(electionDeadlineNanos, earliestNanos);
+        }
+    }
+}

@@ -1,0 +1,270 @@
+package dev.mulberry.raft;
+
+import dev.mulberry.raft.RaftStatus.RoleName;
+import dev.mulberry.raft.RaftStatus.WaitReason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of one term. It replicates while its own disk syncs, and its disk counts like any other voter's, so a
+ * majority of followers commits without it.
+ *
+ * <p>Members change one at a time, and only after the previous change and an entry of this term have committed. A
+ * leader never removes itself; it hands over first.
+ */
+final class Leader implements Role {
+    private final ReplicaState state;
+    private final RaftLog log;
+    private final long term;
+    private final long firstIndex;
+
+    /** Removed members that are told so once the change has committed. */
+    private final List<Integer> removedNodeIds = new ArrayList<>();
+
+    private FollowerProgress[] followers = {};
+    private long[] voterIndexes = {};
+    private boolean serving;
+    private boolean heartbeatDue;
+    private long heartbeatDeadlineNanos;
+    private long lastHeartbeatCommitIndex;
+
+    /** The commit index one to two heartbeats ago. A member that has acknowledged it is up to date. */
+    private long upToDateIndex;
+
+    private @Nullable LeadershipTransfer transfer;
+    private long earliestHandoverNanos;
+
+    private Leader(ReplicaState state) {
+        this.state = state;
+        log = state.log;
+        term = state.persistent.getTerm();
+        firstIndex = log.getLastIndex() + 1;
+        lastHeartbeatCommitIndex = firstIndex;
+        upToDateIndex = firstIndex;
+        heartbeatDeadlineNanos = state.getNextHeartbeatNanos();
+        earliestHandoverNanos = state.nowNanos;
+    }
+
+    /** Makes the replica leader. Its first entry repeats the configuration, and commits the entries of earlier terms. */
+    static void startTerm(ReplicaState state) {
+        state.changeRole(new Leader(state)).appendConfiguration(state.log.getConfiguration());
+    }
+
+    @Override
+    public RoleName getName() {
+        return RoleName.LEADER;
+    }
+
+    @Override
+    public WaitReason getWaitReason() {
+        return serving ? WaitReason.NONE : WaitReason.LOG_REPLAY;
+    }
+
+    @Override
+    public int getLeaderId() {
+        return state.nodeId;
+    }
+
+    @Override
+    public boolean expectsLeader() {
+        return true;
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+        FollowerProgress follower = findFollower(nodeId);
+        if (follower != null) {
+            follower.onDisconnected();
+        }
+    }
+
+    @Override
+    public void onNonceRenewed() {
+        for (FollowerProgress follower : followers) {
+            follower.discardAcknowledgements();
+        }
+        heartbeatDue = true;
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    int getHeldBytes() {
+        return transfer == null ? 0 : transfer.getHeldBytes();
+    }
+
+    @Nullable
+    FollowerProgress findFollower(int nodeId) {
+        for (FollowerProgress follower : followers) {
+            if (follower.nodeId == nodeId) {
+                return follower;
+            }
+        }
+        return null;
+    }
+
+    List<Integer> getUpToDateNodeIds() {
+        Stream<Integer> followerIds = Arrays.stream(followers)
+                .filter(follower -> follower.isUpToDate(upToDateIndex))
+                .map(follower -> follower.nodeId);
+        return Stream.concat(Stream.of(state.nodeId), followerIds).toList();
+    }
+
+    /** Returns the last index that no responsive member still needs. */
+    long getReplicatedIndex() {
+        long index = log.getLastIndex();
+        for (FollowerProgress follower : followers) {
+            if (follower.isResponsive()) {
+                index = Math.min(index, follower.getWindowIndex());
+            }
+        }
+        return index;
+    }
+
+    void propose(DirectBuffer command, int offset, int length) {
+        if (transfer == null) {
+            log.appendCommand(term, command, offset, length);
+        } else {
+            transfer.holdCommand(command, offset, length);
+        }
+    }
+
+    boolean transferLeadership(int targetId) {
+        FollowerProgress target = findFollower(targetId);
+        if (!serving || transfer != null || target == null || !target.isFitToLead(upToDateIndex)) {
+            return false;
+        }
+        transfer = new LeadershipTransfer(state, target);
+        return true;
+    }
+
+    boolean changeConfiguration(Configuration configuration) {
+        if (!serving
+                || transfer != null
+                || !log.isConfigurationCommitted()
+                || getUpToDateNodeIds().stream().filter(configuration::isVoter).count()
+                        < configuration.getMajorityCount()) {
+            return false;
+        }
+        log.getConfiguration().getMembers().stream()
+                .filter(nodeId -> !configuration.isMember(nodeId))
+                .forEach(removedNodeIds::add);
+        appendConfiguration(configuration);
+        return true;
+    }
+
+    /** Commits the last entry of this term that is durable on a majority. */
+    void advanceCommitIndex() {
+        int voterCount = 0;
+        voterIndexes[voterCount++] = state.persistent.getDurableIndex();
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter()) {
+                voterIndexes[voterCount++] = follower.getMatchIndex();
+            }
+        }
+        Arrays.sort(voterIndexes);
+        long majorityIndex = voterIndexes[voterCount - log.getConfiguration().getMajorityCount()];
+        if (majorityIndex >= firstIndex) {
+            log.advanceCommitIndex(majorityIndex);
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (state.nowNanos >= heartbeatDeadlineNanos) {
+            startHeartbeatInterval();
+            if (!hasResponsiveMajority()) {
+                // Followers that still hear this replica take its pre-vote as a resignation.
+                state.changeRole(new PreCandidate(state));
+                return state.nowNanos;
+            }
+        }
+        if (!serving && log.getAppliedIndex() >= firstIndex) {
+            serving = true;
+            state.host.onLeadershipChanged(true);
+        }
+        if (!removedNodeIds.isEmpty() && log.isConfigurationCommitted()) {
+            removedNodeIds.forEach(state.outbox::sendRemovalIfRemoved);
+            removedNodeIds.clear();
+        }
+        long transferDeadlineNanos = pollTransfer();
+        return replicateEntries() ? state.nowNanos : Math.min(heartbeatDeadlineNanos, transferDeadlineNanos);
+    }
+
+    /** Returns whether more entries are ready to send. */
+    private boolean replicateEntries() {
+        boolean moreReady = false;
+        for (FollowerProgress follower : followers) {
+            if (heartbeatDue) {
+                follower.sendHeartbeat();
+            }
+            moreReady |= follower.sendEntries();
+        }
+        heartbeatDue = false;
+        return moreReady;
+    }
+
+    private void startHeartbeatInterval() {
+        heartbeatDue = true;
+        heartbeatDeadlineNanos = state.getNextHeartbeatNanos();
+        upToDateIndex = lastHeartbeatCommitIndex;
+        lastHeartbeatCommitIndex = Math.max(firstIndex, log.getCommitIndex());
+        for (FollowerProgress follower : followers) {
+            follower.onHeartbeatInterval();
+        }
+    }
+
+    private boolean hasResponsiveMajority() {
+        int responsiveCount = 1;
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && follower.isResponsive()) {
+                responsiveCount++;
+            }
+        }
+        return responsiveCount >= log.getConfiguration().getMajorityCount();
+    }
+
+    private long pollTransfer() {
+        if (transfer == null && state.preferNotToLead && state.nowNanos >= earliestHandoverNanos) {
+            handOverToAnyFollower();
+        }
+        if (transfer == null) {
+            return RaftGroup.NO_DEADLINE;
+        }
+        long deadlineNanos = transfer.poll();
+        if (state.nowNanos < deadlineNanos) {
+            return deadlineNanos;
+        }
+        transfer.appendHeldCommands();
+        transfer = null;
+        earliestHandoverNanos = state.nowNanos + state.settings.electionTimeoutNanos();
+        return RaftGroup.NO_DEADLINE;
+    }
+
+    /** Starts at a random follower, which spreads the groups of one node over the others. */
+    private void handOverToAnyFollower() {
+        for (int index = 0; index < followers.length && transfer == null; index++) {
+            transferLeadership(followers[Math.floorMod(state.fence.getNonce() + index, followers.length)].nodeId);
+        }
+    }
+
+    private void appendConfiguration(Configuration configuration) {
+        long previousIndex = log.getLastIndex();
+        log.appendConfiguration(term, configuration);
+        followers = configuration.getMembers().stream()
+                .filter(nodeId -> nodeId != state.nodeId)
+                .map(nodeId -> Objects.requireNonNullElseGet(
+                        findFollower(nodeId), () -> new FollowerProgress(state, nodeId, previousIndex)))
+                .toArray(FollowerProgress[]::new);
+        for (FollowerProgress follower : followers) {
+            follower.setVoter(configuration.isVoter(follower.nodeId));
+        }
+        voterIndexes = new long[configuration.voters().size()];
+    }
+}

@@ -1,0 +1,220 @@
+package dev.mulberry.raft;
+
+import dev.mulberry.raft.codec.AcknowledgementDecoder;
+import dev.mulberry.raft.codec.AppendDecoder;
+import dev.mulberry.raft.codec.MessageHeaderDecoder;
+import dev.mulberry.raft.codec.MetadataDecoder;
+import dev.mulberry.raft.codec.RecoveryFlagsDecoder;
+import dev.mulberry.raft.codec.RecoveryRequestDecoder;
+import dev.mulberry.raft.codec.RecoveryResponseDecoder;
+import dev.mulberry.raft.codec.RejectionDecoder;
+import dev.mulberry.raft.codec.TimeoutNowDecoder;
+import dev.mulberry.raft.codec.VoteRequestDecoder;
+import dev.mulberry.raft.codec.VoteResponseDecoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes messages and applies the rules that hold in every role (terms, the restart fence and who may get a vote), so
+ * that a role sees only messages that are current. Each handler returns false for a malformed message.
+ */
+final class MessageDispatcher {
+    private final ReplicaState state;
+    private final Frame frame = new Frame();
+    private final EntryCursor cursor = new EntryCursor();
+    private final AppendDecoder appendDecoder = new AppendDecoder();
+    private final AcknowledgementDecoder acknowledgementDecoder = new AcknowledgementDecoder();
+
+    MessageDispatcher(ReplicaState state) {
+        this.state = state;
+    }
+
+    boolean dispatchMessage(int senderId, DirectBuffer buffer, int offset, int length) {
+        MessageHeaderDecoder header = frame.header;
+        return switch (frame.readTemplateId(buffer, offset, length)) {
+            case AppendDecoder.TEMPLATE_ID ->
+                onAppend(senderId, appendDecoder.wrapAndApplyHeader(buffer, offset, header));
+            case AcknowledgementDecoder.TEMPLATE_ID ->
+                onAcknowledgement(senderId, acknowledgementDecoder.wrapAndApplyHeader(buffer, offset, header));
+            case RejectionDecoder.TEMPLATE_ID ->
+                onRejection(senderId, new RejectionDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case VoteRequestDecoder.TEMPLATE_ID ->
+                onVoteRequest(senderId, new VoteRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case VoteResponseDecoder.TEMPLATE_ID ->
+                onVoteResponse(senderId, new VoteResponseDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case TimeoutNowDecoder.TEMPLATE_ID ->
+                onTimeoutNow(new TimeoutNowDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RecoveryRequestDecoder.TEMPLATE_ID ->
+                onRecoveryRequest(senderId, new RecoveryRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RecoveryResponseDecoder.TEMPLATE_ID ->
+                onRecoveryResponse(senderId, new RecoveryResponseDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case MetadataDecoder.TEMPLATE_ID -> onRemoval(SnapshotMetadata.decodeOrNull(buffer, offset, length));
+            default -> false;
+        };
+    }
+
+    private boolean onAppend(int senderId, AppendDecoder append) {
+        DirectBuffer entries = frame.getPayload();
+        if (!cursor.isWellFormed(append.previousIndex(), append.previousTerm(), entries, append.term())) {
+            return false;
+        }
+        if (state.getRole() instanceof Recovering recovering) {
+            recovering.onContact(senderId);
+        } else if (append.term() < state.persistent.getTerm()) {
+            state.outbox.sendRejection(senderId, append);
+        } else {
+            state.followTerm(append.term()).onAppend(senderId, append, entries);
+        }
+        return true;
+    }
+
+    private boolean onAcknowledgement(int senderId, AcknowledgementDecoder response) {
+        if (response.durableIndex() > response.receivedIndex()) {
+            return false;
+        }
+        FollowerProgress follower =
+                admitFollowerResponse(senderId, response.term(), response.nonce(), response.recoveryEpoch());
+        if (follower != null) {
+            follower.onAcknowledgement(response);
+        }
+        return true;
+    }
+
+    private boolean onRejection(int senderId, RejectionDecoder response) {
+        FollowerProgress follower =
+                admitFollowerResponse(senderId, response.term(), response.nonce(), response.recoveryEpoch());
+        if (follower != null) {
+            follower.onRejection(response);
+        }
+        return true;
+    }
+
+    private boolean onVoteRequest(int senderId, VoteRequestDecoder request) {
+        LogPosition position = new LogPosition(request.lastTerm(), request.lastIndex());
+        state.outbox.sendRemovalIfRemoved(senderId);
+        if (state.getRole() instanceof Recovering recovering) {
+            recovering.onContact(senderId);
+        } else if (request.flags().preVote()) {
+            answerPreVote(senderId, request, position);
+        } else {
+            answerVote(senderId, request, position);
+        }
+        return true;
+    }
+
+    private void answerPreVote(int senderId, VoteRequestDecoder request, LogPosition position) {
+        Role role = state.getRole();
+        boolean current = request.term() >= state.persistent.getTerm();
+        if (current && senderId == role.getLeaderId()) {
+            role.onPeerDisconnected(senderId);
+        }
+        boolean granted = current && !role.expectsLeader() && isUpToDate(position);
+        if (granted) {
+            role.onPreVoteGranted(senderId, position);
+        }
+        state.outbox.sendVoteResponse(senderId, request.nonce(), granted);
+    }
+
+    private void answerVote(int senderId, VoteRequestDecoder request, LogPosition position) {
+        if (request.term() > state.persistent.getTerm()) {
+            state.followTerm(request.term());
+        }
+        if (request.term() == state.persistent.getTerm()) {
+            int votedFor = state.persistent.getVotedFor();
+            if ((votedFor == RaftGroup.NO_NODE || votedFor == senderId) && isUpToDate(position)) {
+                state.followTerm(request.term()).grantVote(senderId, request.nonce());
+                return;
+            }
+            if (state.getRole() instanceof Candidate candidate) {
+                candidate.onRival(senderId, position);
+            }
+        }
+        state.outbox.sendVoteResponse(senderId, request.nonce(), false);
+    }
+
+    /** A candidate's log must cover what this replica holds, and what it may have held before its restart. */
+    private boolean isUpToDate(LogPosition position) {
+        return position.isAtLeast(state.log.getLastPosition()) && state.recovery.reachesFloor(position);
+    }
+
+    private boolean onVoteResponse(int senderId, VoteResponseDecoder response) {
+        if (admitResponse(senderId, response.term(), response.nonce(), response.recoveryEpoch())
+                && response.flags().granted()
+                && state.getRole() instanceof Campaign campaign) {
+            campaign.onVoteGranted(senderId);
+        }
+        return true;
+    }
+
+    private boolean onTimeoutNow(TimeoutNowDecoder message) {
+        if (message.term() == state.persistent.getTerm() && state.getRole() instanceof Follower follower) {
+            follower.onTimeoutNow(message.lastIndex());
+        }
+        return true;
+    }
+
+    private boolean onRecoveryRequest(int senderId, RecoveryRequestDecoder request) {
+        Role role = state.getRole();
+        state.fence.onRecoveryRequest();
+        role.onNonceRenewed();
+        if (request.flags().rollbackPossible()) {
+            state.recovery.setRollbackPossible(true);
+        }
+        state.outbox.sendRemovalIfRemoved(senderId);
+        state.outbox.sendRecoveryResponse(senderId, request.nonce());
+        RecoverySurvey survey = role.getSurvey();
+        if (survey != null) {
+            survey.onPeerStarted(senderId);
+        }
+        return true;
+    }
+
+    private boolean onRecoveryResponse(int senderId, RecoveryResponseDecoder response) {
+        DirectBuffer payload = frame.getPayload();
+        SnapshotMetadata prefix = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
+        RecoverySurvey survey = state.getRole().getSurvey();
+        if (prefix != null && survey != null) {
+            RecoveryFlagsDecoder flags = response.flags();
+            RecoveryAnswer answer = new RecoveryAnswer(
+                    response.term(),
+                    response.incarnation(),
+                    prefix,
+                    flags.recovered(),
+                    flags.logLost(),
+                    flags.rollbackPossible());
+            survey.onAnswer(senderId, response.nonce(), answer);
+        }
+        return prefix != null;
+    }
+
+    private boolean onRemoval(@Nullable SnapshotMetadata committedPrefix) {
+        if (committedPrefix != null) {
+            state.leaveGroup(committedPrefix);
+        }
+        return committedPrefix != null;
+    }
+
+    private @Nullable FollowerProgress admitFollowerResponse(int senderId, long term, long nonce, long recoveryEpoch) {
+        return admitResponse(senderId, term, nonce, recoveryEpoch) && state.getRole() instanceof Leader leader
+                ? leader.findFollower(senderId)
+                : null;
+    }
+
+    /** Returns whether a response answers a request that the current role sent under the current nonce. */
+    private boolean admitResponse(int senderId, long term, long nonce, long recoveryEpoch) {
+        if (nonce != state.fence.getNonce() || recoveryEpoch < 0) {
+            return false;
+        }
+        if (term > state.persistent.getTerm()) {
+            // The higher term may have no leader. If it has one, the pre-vote fails and does no harm.
+            state.persistent.setTermAndVote(term, RaftGroup.NO_NODE);
+            state.changeRole(new PreCandidate(state));
+            return false;
+        }
+        if (state.fence.observePeerEpoch(senderId, recoveryEpoch)) {
+            state.getRole().onNonceRenewed();
+            return false;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,143 @@
+package dev.mulberry.raft;
+
+import dev.mulberry.raft.codec.AcknowledgementEncoder;
+import dev.mulberry.raft.codec.AppendDecoder;
+import dev.mulberry.raft.codec.AppendEncoder;
+import dev.mulberry.raft.codec.MessageHeaderEncoder;
+import dev.mulberry.raft.codec.RecoveryRequestEncoder;
+import dev.mulberry.raft.codec.RecoveryResponseEncoder;
+import dev.mulberry.raft.codec.RejectionEncoder;
+import dev.mulberry.raft.codec.TimeoutNowEncoder;
+import dev.mulberry.raft.codec.VoteRequestEncoder;
+import dev.mulberry.raft.codec.VoteResponseEncoder;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Builds each message from the replica's current state and hands it to the host. */
+final class Outbox {
+    private final ReplicaState state;
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final AppendEncoder append = new AppendEncoder();
+    private final AcknowledgementEncoder acknowledgement = new AcknowledgementEncoder();
+
+    Outbox(ReplicaState state) {
+        this.state = state;
+    }
+
+    /** Sends the entries after {@code previousIndex}, through {@code endIndex}. */
+    void sendAppend(int nodeId, long previousIndex, long endIndex) {
+        RaftLog log = state.log;
+        append.wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(state.fence.getNonce())
+                .previousIndex(previousIndex)
+                .previousTerm(log.getTerm(previousIndex))
+                .commitIndex(log.getCommitIndex())
+                .followerRecoveryEpoch(state.fence.getPeerEpoch(nodeId))
+                .flags()
+                .clear()
+                .atLogStart(previousIndex == log.getBaseIndex())
+                .noRollback(!state.recovery.isRollbackPossible());
+        sendMessage(nodeId, log.copyBatch(previousIndex, endIndex, buffer, append.limit()));
+    }
+
+    void sendAcknowledgement(int nodeId, long nonce, long receivedIndex, long durableIndex) {
+        acknowledgement
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(nonce)
+                .recoveryEpoch(state.fence.getRecoveryEpoch())
+                .receivedIndex(receivedIndex)
+                .durableIndex(durableIndex)
+                .flags()
+                .clear()
+                .caughtUp(state.isCaughtUp())
+                .preferNotToLead(state.preferNotToLead);
+        sendMessage(nodeId, acknowledgement.limit());
+    }
+
+    void sendRejection(int nodeId, AppendDecoder rejected) {
+        RaftLog log = state.log;
+        long hintIndex =
+                Math.max(log.getBaseIndex(), log.findPossibleMatch(rejected.previousIndex(), rejected.previousTerm()));
+        RejectionEncoder rejection = new RejectionEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(rejected.nonce())
+                .recoveryEpoch(state.fence.getRecoveryEpoch())
+                .previousIndex(rejected.previousIndex())
+                .hintIndex(hintIndex)
+                .hintTerm(log.getTerm(hintIndex));
+        sendMessage(nodeId, rejection.limit());
+    }
+
+    void sendVoteRequest(int nodeId, boolean preVote) {
+        LogPosition position = state.log.getLastPosition();
+        VoteRequestEncoder request = new VoteRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(state.fence.getNonce())
+                .lastIndex(position.index())
+                .lastTerm(position.term());
+        request.flags().clear().preVote(preVote);
+        sendMessage(nodeId, request.limit());
+    }
+
+    void sendVoteResponse(int nodeId, long nonce, boolean granted) {
+        VoteResponseEncoder response = new VoteResponseEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(nonce)
+                .recoveryEpoch(state.fence.getRecoveryEpoch());
+        response.flags().clear().granted(granted);
+        sendMessage(nodeId, response.limit());
+    }
+
+    void sendTimeoutNow(int nodeId) {
+        TimeoutNowEncoder message = new TimeoutNowEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .lastIndex(state.log.getLastIndex());
+        sendMessage(nodeId, message.limit());
+    }
+
+    void sendRecoveryRequest(int nodeId, long nonce, boolean lossAccepted) {
+        RecoveryRequestEncoder request = new RecoveryRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .nonce(nonce);
+        request.flags().clear().rollbackPossible(lossAccepted);
+        sendMessage(nodeId, request.limit());
+    }
+
+    void sendRecoveryResponse(int nodeId, long nonce) {
+        RecoveryState recovery = state.recovery;
+        RecoveryResponseEncoder response = new RecoveryResponseEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .nonce(nonce)
+                .incarnation(recovery.getIncarnation());
+        response.flags()
+                .clear()
+                .recovered(recovery.isRecovered())
+                .logLost(recovery.isLogLost())
+                .rollbackPossible(recovery.isRollbackPossible());
+        byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
+        sendMessage(nodeId, response.putDurablePrefix(prefix, 0, prefix.length).limit());
+    }
+
+    /** Tells {@code nodeId} that it is no longer a member, if the committed and the newest configuration agree on it. */
+    void sendRemovalIfRemoved(int nodeId) {
+        SnapshotMetadata committedPrefix = state.log.describePrefix(state.log.getCommitIndex());
+        if (committedPrefix.index() > 0
+                && !committedPrefix.configuration().isMember(nodeId)
+                && !state.log.getConfiguration().isMember(nodeId)) {
+            byte[] message = committedPrefix.toBytes();
+            buffer.putBytes(0, message);
+            sendMessage(nodeId, message.length);
+        }
+    }
+
+    private void sendMessage(int nodeId, int length) {
+        state.host.send(nodeId, buffer, 0, length);
+    }
+}

@@ -1,0 +1,266 @@
+package dev.mulberry.raft;
+
+import dev.mulberry.raft.codec.EntriesRecordDecoder;
+import dev.mulberry.raft.codec.EntriesRecordEncoder;
+import dev.mulberry.raft.codec.HardStateRecordDecoder;
+import dev.mulberry.raft.codec.HardStateRecordEncoder;
+import dev.mulberry.raft.codec.MessageHeaderEncoder;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * Writes the hard state (term, vote and removal) and the log's entries to the write-ahead log, tracks what is durable,
+ * and replays the records at start. Every change that can shorten the log goes through this class.
+ *
+ * <p>Invariant: {@code baseIndex <= durableIndex <= writtenIndex <= lastIndex}. The hard state is written before any
+ * entry of its term, so a durable entry implies a durable term.
+ */
+final class PersistentState {
+    private static final long BOOTSTRAP_TERM = 1;
+    private static final long UNWRITTEN = Long.MAX_VALUE;
+
+    private final RaftHost host;
+    private final RaftLog log;
+    private final int maxBatchBytes;
+    private final RecordEncoder encoder = new RecordEncoder();
+    private final Frame frame = new Frame();
+    private final EntryCursor cursor = new EntryCursor();
+
+    /** The position and then the last index of each record that is not yet durable; at most a pair for each entry. */
+    private final LongArrayQueue pendingWrites = new LongArrayQueue();
+
+    private long term;
+    private int votedFor = RaftGroup.NO_NODE;
+    private SnapshotMetadata removal = SnapshotMetadata.EMPTY;
+    private long hardStatePosition = Long.MIN_VALUE;
+    private long durablePosition = Long.MIN_VALUE;
+    private long writtenIndex;
+    private long durableIndex;
+
+    PersistentState(RaftHost host, RaftLog log, int maxBatchBytes) {
+        this.host = host;
+        this.log = log;
+        this.maxBatchBytes = maxBatchBytes;
+        markLogReplayed();
+    }
+
+    static byte[] createBootstrapRecord(Configuration configuration) {
+        RaftLog log = new RaftLog(RaftSettings.MIN_CHUNK_BYTES, SnapshotMetadata.EMPTY);
+        log.appendConfiguration(BOOTSTRAP_TERM, configuration);
+        log.advanceCommitIndex(1);
+        RecordEncoder encoder = new RecordEncoder();
+        int length = encoder.encodeEntries(log, 0, 1);
+        return Arrays.copyOf(encoder.buffer.byteArray(), length);
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    int getVotedFor() {
+        return votedFor;
+    }
+
+    long getWrittenIndex() {
+        return writtenIndex;
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
+    }
+
+    /** Returns the committed prefix that last removed this replica. It covers every entry that was dropped then. */
+    SnapshotMetadata getRemoval() {
+        return removal;
+    }
+
+    /** Returns the most up-to-date prefix that this replica holds durably or dropped on its removal. */
+    SnapshotMetadata describeDurablePrefix() {
+        SnapshotMetadata prefix = log.describePrefix(durableIndex);
+        return prefix.getPosition().isAtLeast(removal.getPosition()) ? prefix : removal;
+    }
+
+    boolean isHardStateDurable() {
+        return hardStatePosition <= durablePosition;
+    }
+
+    boolean hasPendingWrites() {
+        return !isHardStateDurable() || durableIndex < log.getLastIndex();
+    }
+
+    void setTermAndVote(long newTerm, int newVotedFor) {
+        if (newTerm == term && newVotedFor == votedFor) {
+            return;
+        }
+        if (newTerm < term || (newTerm == term && votedFor != RaftGroup.NO_NODE)) {
+            throw new IllegalStateException("vote for " + newVotedFor + " in term " + newTerm + " after a vote for "
+                    + votedFor + " in term " + term);
+        }
+        term = newTerm;
+        votedFor = newVotedFor;
+        hardStatePosition = UNWRITTEN;
+    }
+
+    /** Calls {@link RaftLog#mergeEntries}, after which the entries that it replaced no longer count as written. */
+    long mergeEntries(long previousIndex, long previousTerm, DirectBuffer entries) {
+        long unchangedIndex = log.findLastUnchangedIndex(previousIndex, entries);
+        long endIndex = log.mergeEntries(previousIndex, previousTerm, entries);
+        if (endIndex >= 0) {
+            forgetWritesAfter(unchangedIndex);
+        }
+        return endIndex;
+    }
+
+    void installSnapshot(SnapshotMetadata snapshot) {
+        if (log.containsEntry(snapshot.index(), snapshot.term())) {
+            log.discardThrough(snapshot.index());
+        } else {
+            log.resetTo(snapshot);
+            forgetWritesAfter(snapshot.index());
+        }
+        writtenIndex = Math.max(writtenIndex, snapshot.index());
+        durableIndex = Math.max(durableIndex, snapshot.index());
+    }
+
+    void dropLog(SnapshotMetadata newRemoval) {
+        log.resetTo(SnapshotMetadata.EMPTY);
+        forgetWritesAfter(0);
+        removal = newRemoval;
+        hardStatePosition = UNWRITTEN;
+    }
+
+    /** Writes whatever changed, and returns false if the write-ahead log had no capacity for all of it. */
+    boolean writeChanges() {
+        if (hardStatePosition == UNWRITTEN) {
+            long position = writeHardState();
+            if (position == RaftHost.NOT_PERSISTED) {
+                return false;
+            }
+            hardStatePosition = position;
+        }
+        while (writtenIndex < log.getLastIndex()) {
+            long endIndex = log.findBatchEnd(writtenIndex, log.getLastIndex(), maxBatchBytes);
+            long position = writeRecord(encoder.encodeEntries(log, writtenIndex, endIndex));
+            if (position == RaftHost.NOT_PERSISTED) {
+                return false;
+            }
+            writtenIndex = endIndex;
+            pendingWrites.addLong(position);
+            pendingWrites.addLong(endIndex);
+        }
+        return true;
+    }
+
+    /** Writes second copies of the hard state and of the written entries after {@code index}, or returns false. */
+    boolean rewriteAfter(long index) {
+        boolean written = writeHardState() != RaftHost.NOT_PERSISTED;
+        for (long previousIndex = index; written && previousIndex < writtenIndex; ) {
+            long endIndex = log.findBatchEnd(previousIndex, writtenIndex, maxBatchBytes);
+            written = writeRecord(encoder.encodeEntries(log, previousIndex, endIndex)) != RaftHost.NOT_PERSISTED;
+            previousIndex = endIndex;
+        }
+        return written;
+    }
+
+    void onDurable(long position) {
+        durablePosition = Math.max(durablePosition, position);
+        while (!pendingWrites.isEmpty() && pendingWrites.peekLong() <= durablePosition) {
+            pendingWrites.pollLong();
+            durableIndex = Math.max(durableIndex, pendingWrites.pollLong());
+        }
+    }
+
+    /**
+     * Restores one record, and returns false if it is malformed. Entries that do not continue the log are skipped: they
+     * were superseded by the snapshot, or they follow damage and the leader sends them again.
+     */
+    boolean replayRecord(DirectBuffer record, int offset, int length) {
+        return switch (frame.readTemplateId(record, offset, length)) {
+            case HardStateRecordDecoder.TEMPLATE_ID ->
+                replayHardState(new HardStateRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
+            case EntriesRecordDecoder.TEMPLATE_ID ->
+                replayEntries(new EntriesRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
+            default -> false;
+        };
+    }
+
+    private boolean replayHardState(HardStateRecordDecoder record) {
+        DirectBuffer payload = frame.getPayload();
+        SnapshotMetadata recordedRemoval = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
+        if (recordedRemoval == null) {
+            return false;
+        }
+        removal = recordedRemoval;
+        if (record.term() >= term) {
+            term = record.term();
+            votedFor = record.votedFor();
+        }
+        return true;
+    }
+
+    private boolean replayEntries(EntriesRecordDecoder record) {
+        if (!cursor.isWellFormed(record.previousIndex(), record.previousTerm(), frame.getPayload(), Long.MAX_VALUE)) {
+            return false;
+        }
+        long endIndex = log.mergeEntries(record.previousIndex(), record.previousTerm(), frame.getPayload());
+        log.advanceCommitIndex(Math.min(record.commitIndex(), endIndex));
+        markLogReplayed();
+        return true;
+    }
+
+    private void markLogReplayed() {
+        writtenIndex = log.getLastIndex();
+        durableIndex = writtenIndex;
+        if (log.getTerm(writtenIndex) > term) {
+            term = log.getTerm(writtenIndex);
+            votedFor = RaftGroup.NO_NODE;
+        }
+    }
+
+    private void forgetWritesAfter(long index) {
+        if (index >= writtenIndex) {
+            return;
+        }
+        writtenIndex = index;
+        durableIndex = Math.min(durableIndex, index);
+        for (int remaining = pendingWrites.size(); remaining > 0; remaining -= 2) {
+            pendingWrites.addLong(pendingWrites.pollLong());
+            pendingWrites.addLong(Math.min(pendingWrites.pollLong(), index));
+        }
+    }
+
+    private long writeHardState() {
+        return writeRecord(encoder.encodeHardState(term, votedFor, removal));
+    }
+
+    private long writeRecord(int length) {
+        return host.persist(encoder.buffer, 0, length);
+    }
+
+    /** Encodes one record at a time into {@link #buffer}. Each method returns the record's length. */
+    private static final class RecordEncoder {
+        final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+        private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+        private final EntriesRecordEncoder entries = new EntriesRecordEncoder();
+
+        int encodeEntries(RaftLog log, long previousIndex, long endIndex) {
+            entries.wrapAndApplyHeader(buffer, 0, header)
+                    .previousIndex(previousIndex)
+                    .previousTerm(log.getTerm(previousIndex))
+                    .commitIndex(log.getCommitIndex());
+            return log.copyBatch(previousIndex, endIndex, buffer, entries.limit());
+        }
+
+        int encodeHardState(long term, int votedFor, SnapshotMetadata removal) {
+            byte[] removalBytes = removal.toBytes();
+            return new HardStateRecordEncoder()
+                    .wrapAndApplyHeader(buffer, 0, header)
+                    .term(term)
+                    .votedFor(votedFor)
+                    .putRemoval(removalBytes, 0, removalBytes.length)
+                    .limit();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.mulberry.raft;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * The network, disk and state machine of one {@link RaftGroup}. Methods are called on the group's thread and must not
+ * block. A buffer is valid only during the call. A callback may query the group and propose, but not poll it.
+ */
+public interface RaftHost {
+    /** What {@link #persist} returns when the write-ahead log has no capacity for the record. */
+    long NOT_PERSISTED = -1;
+
+    /** Sends a message to the group's replica on {@code nodeId}. It may be lost, duplicated or reordered. */
+    void send(int nodeId, DirectBuffer message, int offset, int length);
+
+    /**
+     * Appends a record to the write-ahead log. Records become durable in order.
+     *
+     * @return the position at which {@link RaftGroup#onDurable} covers the record, or {@link #NOT_PERSISTED}, after
+     *     which the group tries again in a later poll
+     */
+    long persist(DirectBuffer record, int offset, int length);
+
+    /** Applies a committed command. Indexes ascend, and skip the entries that the group writes for itself. */
+    void apply(long index, DirectBuffer command, int offset, int length);
+
+    /** Reports a change of {@link RaftGroup#isServingLeader}. */
+    void onLeadershipChanged(boolean servingLeader);
+
+    /**
+     * Reports that the leader no longer retains the entries that this replica lacks. The host fetches a snapshot, makes
+     * it durable and calls {@link RaftGroup#installSnapshot}. Repeated on every heartbeat until then.
+     */
+    void onSnapshotRequired(int leaderId);
+
+    /**
+     * Reports that this replica was removed from the group and has dropped its log. The host resets its state machine
+     * to the empty state before it returns, because a replica that is added again may apply from index 1.
+     */
+    void onRemoved();
+}

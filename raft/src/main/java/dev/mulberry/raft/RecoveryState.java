@@ -1,0 +1,68 @@
+package dev.mulberry.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far this incarnation trusts its own log. The <em>floor</em>, which a {@link RecoverySurvey} finds, is a position
+ * that covers every committed entry that an earlier incarnation acknowledged. The replica has <em>recovered</em> once
+ * its durable log reaches the floor. None of this is persisted: every start begins without a floor.
+ */
+final class RecoveryState {
+    private final RaftLog log;
+    private final PersistentState persistent;
+    private final long incarnation;
+
+    private @Nullable LogPosition floor;
+    private boolean recovered;
+    private boolean logLost;
+    private boolean rollbackPossible = true;
+
+    RecoveryState(RaftLog log, PersistentState persistent, long incarnation) {
+        this.log = log;
+        this.persistent = persistent;
+        this.incarnation = incarnation;
+    }
+
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    void setFloor(LogPosition position) {
+        logLost = isLogLost();
+        floor = LogPosition.max(position, persistent.getRemoval().getPosition());
+    }
+
+    void clearFloor() {
+        floor = null;
+        recovered = false;
+        rollbackPossible = true;
+    }
+
+    boolean reachesFloor(LogPosition position) {
+        return floor != null && (recovered || position.isAtLeast(floor));
+    }
+
+    boolean isRecovered() {
+        if (!recovered && floor != null && persistent.isHardStateDurable()) {
+            recovered = reachesFloor(log.getPosition(persistent.getDurableIndex()));
+        }
+        return recovered;
+    }
+
+    void markLogDamaged() {
+        logLost = true;
+    }
+
+    /** Returns whether this replica knows that its disk was empty or damaged, and has not recovered since. */
+    boolean isLogLost() {
+        return !isRecovered() && (logLost || log.getLastIndex() == 0);
+    }
+
+    boolean isRollbackPossible() {
+        return rollbackPossible;
+    }
+
+    void setRollbackPossible(boolean rollbackPossible) {
+        this.rollbackPossible = rollbackPossible;
+    }
+}

@@ -1,0 +1,184 @@
+package dev.mulberry.raft;
+
+import dev.mulberry.raft.RaftStatus.WaitReason;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Asks the other voters what this replica may have forgotten. A replica cannot tell from its disk that the disk is an
+ * old copy, so it runs a survey after every start, before it votes or acknowledges.
+ *
+ * <p>The survey runs in rounds, each with a fresh nonce, among the voters of the most up-to-date log that it has heard
+ * of. A round is conclusive in either of two cases, both of which reach an intact member of every earlier quorum as
+ * long as only a minority of the disks is rolled back at one time:
+ *
+ * <ul>
+ *   <li>A majority of the voters, not counting this one, answers and has itself recovered.
+ *   <li>Every other voter answers, recovered or not, from the same incarnation as in the previous round. That proves
+ *       an instant at which all of those incarnations existed. Without it, each answer could come from a different
+ *       moment at which its sender was the one that was rolled back.
+ * </ul>
+ *
+ * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
+ */
+final class RecoverySurvey {
+    private final ReplicaState state;
+    private final Set<Integer> askedNodeIds = new HashSet<>();
+    private Map<Integer, RecoveryAnswer> answers = new HashMap<>();
+    private Map<Integer, RecoveryAnswer> previousAnswers = Map.of();
+    private SnapshotMetadata newestPrefix;
+    private long nonce;
+    private long roundDeadlineNanos;
+    private long resendDeadlineNanos;
+    private boolean attested;
+    private boolean roundAttested;
+    private boolean majorityLost;
+    private boolean complete;
+
+    RecoverySurvey(ReplicaState state) {
+        this.state = state;
+        newestPrefix = state.persistent.describeDurablePrefix();
+        startRound();
+        evaluateRound();
+    }
+
+    /** Returns whether the survey has set the floor. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    boolean isMember() {
+        return newestPrefix.configuration().isMember(state.nodeId);
+    }
+
+    long getHighestTerm() {
+        return getVoterAnswers().stream().mapToLong(RecoveryAnswer::term).reduce(state.persistent.getTerm(), Math::max);
+    }
+
+    WaitReason getWaitReason() {
+        return majorityLost ? WaitReason.ATTESTATION : WaitReason.RECOVERY_ANSWERS;
+    }
+
+    List<Integer> getAwaitedNodeIds() {
+        return getOtherVoters().stream()
+                .filter(nodeId -> !answers.containsKey(nodeId) && !previousAnswers.containsKey(nodeId))
+                .toList();
+    }
+
+    /** Makes the next whole round conclusive, whoever answers it. */
+    void attestDisk() {
+        attested = true;
+    }
+
+    /** Asks a node that proved reachable, which may know a newer configuration than this replica's disk. */
+    void onContact(int nodeId) {
+        if (askedNodeIds.add(nodeId)) {
+            sendRequest(nodeId);
+        }
+    }
+
+    /** Asks a node again at once, because it has just started and missed the earlier requests. */
+    void onPeerStarted(int nodeId) {
+        if (getOtherVoters().contains(nodeId)) {
+            sendRequest(nodeId);
+        }
+    }
+
+    void onAnswer(int senderId, long answeredNonce, RecoveryAnswer answer) {
+        if (complete || answeredNonce != nonce || answers.putIfAbsent(senderId, answer) != null) {
+            return;
+        }
+        if (!newestPrefix.getPosition().isAtLeast(answer.durablePrefix().getPosition())) {
+            newestPrefix = answer.durablePrefix();
+            getOtherVoters().forEach(this::onContact);
+        }
+        evaluateRound();
+    }
+
+    long poll() {
+        if (state.nowNanos >= roundDeadlineNanos) {
+            if (roundAttested && isMember()) {
+                completeSurvey();
+            } else {
+                startRound();
+            }
+        } else if (state.nowNanos >= resendDeadlineNanos) {
+            resendDeadlineNanos = state.getNextHeartbeatNanos();
+            getOtherVoters().forEach(this::sendRequest);
+        }
+        return Math.min(roundDeadlineNanos, resendDeadlineNanos);
+    }
+
+    private void startRound() {
+        previousAnswers = answers;
+        answers = new HashMap<>();
+        askedNodeIds.clear();
+        nonce = state.random.nextLong();
+        roundAttested = attested;
+        roundDeadlineNanos = state.nowNanos + state.settings.electionTimeoutNanos();
+        resendDeadlineNanos = state.getNextHeartbeatNanos();
+        getOtherVoters().forEach(this::onContact);
+    }
+
+    private void sendRequest(int nodeId) {
+        if (!answers.containsKey(nodeId)) {
+            state.outbox.sendRecoveryRequest(nodeId, nonce, isLossAccepted());
+        }
+    }
+
+    private void evaluateRound() {
+        Configuration configuration = newestPrefix.configuration();
+        List<RecoveryAnswer> voterAnswers = getVoterAnswers();
+        if (voterAnswers.stream().filter(RecoveryAnswer::recovered).count() >= configuration.getMajorityCount()) {
+            completeSurvey();
+        } else if (configuration.isVoter(state.nodeId)
+                && voterAnswers.size() == getOtherVoters().size()) {
+            long lostCount =
+                    voterAnswers.stream().filter(RecoveryAnswer::logLost).count() + 1;
+            majorityLost = state.recovery.isLogLost() && lostCount >= configuration.getMajorityCount();
+            if (majorityLost) {
+                return;
+            }
+            if (getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
+                completeSurvey();
+            } else {
+                startRound();
+            }
+        }
+    }
+
+    private boolean hasSameIncarnation(int nodeId) {
+        RecoveryAnswer previous = previousAnswers.get(nodeId);
+        RecoveryAnswer current = answers.get(nodeId);
+        return previous != null && current != null && previous.incarnation() == current.incarnation();
+    }
+
+    private void completeSurvey() {
+        List<RecoveryAnswer> voterAnswers = getVoterAnswers();
+        state.recovery.setFloor(voterAnswers.stream()
+                .map(answer -> answer.durablePrefix().getPosition())
+                .reduce(SnapshotMetadata.EMPTY.getPosition(), LogPosition::max));
+        state.recovery.setRollbackPossible(
+                isLossAccepted() || voterAnswers.stream().allMatch(RecoveryAnswer::rollbackPossible));
+        complete = true;
+    }
+
+    private boolean isLossAccepted() {
+        return roundAttested && state.recovery.isLogLost();
+    }
+
+    private List<Integer> getOtherVoters() {
+        return newestPrefix.configuration().getOtherVoters(state.nodeId);
+    }
+
+    private List<RecoveryAnswer> getVoterAnswers() {
+        return getOtherVoters().stream()
+                .map(answers::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

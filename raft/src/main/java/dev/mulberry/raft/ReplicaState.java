@@ -1,0 +1,116 @@
+package dev.mulberry.raft;
+
+import java.util.random.RandomGenerator;
+
+/** The parts of a replica that outlive its {@link Role}, the change of role, and the order of work in a poll. */
+final class ReplicaState {
+    final int nodeId;
+    final RaftSettings settings;
+    final RaftHost host;
+    final RandomGenerator random;
+    final RaftLog log;
+    final PersistentState persistent;
+    final RecoveryState recovery;
+    final RestartFence fence;
+    final Outbox outbox;
+
+    /** The monotonic time of the call in progress. */
+    long nowNanos;
+
+    boolean preferNotToLead;
+    private Role role;
+
+    ReplicaState(int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {
+        this.nodeId = nodeId;
+        this.settings = settings;
+        this.host = host;
+        this.random = random;
+        log = new RaftLog(settings.chunkBytes(), snapshot);
+        persistent = new PersistentState(host, log, settings.maxBatchBytes());
+        recovery = new RecoveryState(log, persistent, random.nextLong());
+        fence = new RestartFence(random);
+        outbox = new Outbox(this);
+        role = new Recovering(this);
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    <R extends Role> R changeRole(R newRole) {
+        boolean wasServing = role instanceof Leader leader && leader.isServing();
+        role = newRole;
+        fence.renewNonce();
+        if (wasServing) {
+            host.onLeadershipChanged(false);
+        }
+        return newRole;
+    }
+
+    /** Makes this replica a follower in {@code term}, which is not below its own, unless it already is one. */
+    Follower followTerm(long term) {
+        if (term > persistent.getTerm()) {
+            persistent.setTermAndVote(term, RaftGroup.NO_NODE);
+        } else if (role instanceof Follower follower) {
+            return follower;
+        }
+        return changeRole(new Follower(this));
+    }
+
+    /** Drops the log and returns true if {@code committedPrefix} covers the whole log and excludes this replica. */
+    boolean leaveGroup(SnapshotMetadata committedPrefix) {
+        if (committedPrefix.configuration().isMember(nodeId)
+                || !committedPrefix.getPosition().isAtLeast(log.getLastPosition())
+                || !committedPrefix
+                        .getPosition()
+                        .isAtLeast(persistent.getRemoval().getPosition())
+                || (log.getLastIndex() == 0 && role instanceof Recovering)) {
+            return false;
+        }
+        changeRole(new Recovering(this));
+        persistent.dropLog(committedPrefix);
+        recovery.clearFloor();
+        host.onRemoved();
+        return true;
+    }
+
+    /** Returns whether this replica could serve almost at once if it were elected. */
+    boolean isCaughtUp() {
+        return recovery.isRecovered()
+                && log.countBytes(log.getAppliedIndex(), log.getCommitIndex()) <= settings.maxInFlightBytes();
+    }
+
+    long getNextHeartbeatNanos() {
+        return (Math.floorDiv(nowNanos, settings.heartbeatIntervalNanos()) + 1) * settings.heartbeatIntervalNanos();
+    }
+
+    long poll() {
+        if (role instanceof Leader leader) {
+            leader.advanceCommitIndex();
+        }
+        log.applyBatch(host, settings.maxBatchBytes());
+        Role polledRole;
+        long deadlineNanos;
+        do {
+            polledRole = role;
+            deadlineNanos = polledRole.poll();
+        } while (!role.equals(polledRole));
+        if (!persistent.writeChanges()) {
+            deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
+        }
+        discardOldEntries();
+        return log.getAppliedIndex() < log.getCommitIndex() ? nowNanos : Math.max(nowNanos, deadlineNanos);
+    }
+
+    private void discardOldEntries() {
+        if (log.countBytes(log.getBaseIndex(), log.getAppliedIndex())
+                < (long) settings.retainedBytes() + settings.chunkBytes()) {
+            return;
+        }
+        long index = log.findBaseRetaining(settings.retainedBytes());
+        if (role instanceof Leader leader) {
+            index = Math.clamp(leader.getReplicatedIndex(), log.findBaseRetaining(settings.maxRetainedBytes()), index);
+        }
+        log.discardThrough(Math.min(index, persistent.getDurableIndex()));
+    }
+}
