@@ -1,0 +1,246 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.command.AmendCommandEncoder;
+import dev.mulberry.engine.command.CancelCommandEncoder;
+import dev.mulberry.engine.command.ControlVersionCommandEncoder;
+import dev.mulberry.engine.command.DisableAccountCommandEncoder;
+import dev.mulberry.engine.command.DisconnectTimeoutCommandEncoder;
+import dev.mulberry.engine.command.EarlyCancelCommandEncoder;
+import dev.mulberry.engine.command.FenceVoteCommandEncoder;
+import dev.mulberry.engine.command.HaltCommandEncoder;
+import dev.mulberry.engine.command.ImportCommandEncoder;
+import dev.mulberry.engine.command.JoinSiteCommandEncoder;
+import dev.mulberry.engine.command.MassCancelCommandEncoder;
+import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.OrderCommandEncoder;
+import dev.mulberry.engine.command.PolicyCommandEncoder;
+import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.command.PostCommandEncoder;
+import dev.mulberry.engine.command.RetireSiteCommandEncoder;
+import dev.mulberry.engine.command.SiteContactCommandEncoder;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Encodes one command at a time, with its SBE header, at offset 0 of a reused buffer. Each method returns the encoded
+ * length. {@code commands.xml} describes the commands.
+ */
+public final class CommandWriter {
+    private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final PostCommandEncoder postEncoder = new PostCommandEncoder();
+    private final AmendCommandEncoder amendEncoder = new AmendCommandEncoder();
+    private final OrderCommandEncoder orderEncoder = new OrderCommandEncoder();
+    private final CancelCommandEncoder cancelEncoder = new CancelCommandEncoder();
+    private final MassCancelCommandEncoder massCancelEncoder = new MassCancelCommandEncoder();
+    private final ImportCommandEncoder importEncoder = new ImportCommandEncoder();
+    private final HaltCommandEncoder haltEncoder = new HaltCommandEncoder();
+    private final DisableAccountCommandEncoder disableAccountEncoder = new DisableAccountCommandEncoder();
+    private final PolicyCommandEncoder policyEncoder = new PolicyCommandEncoder();
+    private final ControlVersionCommandEncoder controlVersionEncoder = new ControlVersionCommandEncoder();
+    private final DisconnectTimeoutCommandEncoder disconnectTimeoutEncoder = new DisconnectTimeoutCommandEncoder();
+    private final EarlyCancelCommandEncoder earlyCancelEncoder = new EarlyCancelCommandEncoder();
+    private final SiteContactCommandEncoder siteContactEncoder = new SiteContactCommandEncoder();
+    private final FenceVoteCommandEncoder fenceVoteEncoder = new FenceVoteCommandEncoder();
+    private final RetireSiteCommandEncoder retireSiteEncoder = new RetireSiteCommandEncoder();
+    private final JoinSiteCommandEncoder joinSiteEncoder = new JoinSiteCommandEncoder();
+
+    public DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    public int writePost(
+            int accountId,
+            long requestId,
+            int instrumentId,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            int suspendAfterSilenceMillis) {
+        return postEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .side(side.value())
+                .price(price)
+                .quantity(quantity)
+                .minQuantity(minQuantity)
+                .suspendAfterSilenceMillis(suspendAfterSilenceMillis)
+                .limit();
+    }
+
+    public int writeAmend(
+            int accountId, long requestId, int instrumentId, long targetRequestId, long price, long quantity) {
+        return amendEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .targetRequestId(targetRequestId)
+                .price(price)
+                .quantity(quantity)
+                .limit();
+    }
+
+    public int writeOrder(
+            int accountId,
+            long requestId,
+            int instrumentId,
+            Side side,
+            TimeInForce timeInForce,
+            long price,
+            long quantity,
+            long minQuantity,
+            int quotaWaitMillis) {
+        return orderEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .side(side.value())
+                .timeInForce(timeInForce.value())
+                .price(price)
+                .quantity(quantity)
+                .minQuantity(minQuantity)
+                .quotaWaitMillis(quotaWaitMillis)
+                .limit();
+    }
+
+    public int writeCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        return cancelEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .targetRequestId(targetRequestId)
+                .limit();
+    }
+
+    public int writeMassCancel(int accountId, long requestId, int instrumentId) {
+        return massCancelEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .limit();
+    }
+
+    public int writeImport(
+            int origin,
+            int sourceSite,
+            int sourceIncarnation,
+            long firstIndex,
+            long previousHash,
+            long lastHash,
+            DirectBuffer events,
+            int offset,
+            int length) {
+        return importEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .origin((short) origin)
+                .sourceSite((short) sourceSite)
+                .sourceIncarnation(sourceIncarnation)
+                .firstIndex(firstIndex)
+                .previousHash(previousHash)
+                .lastHash(lastHash)
+                .putEvents(events, offset, length)
+                .limit();
+    }
+
+    public int writeHalt(long controlVersion, int instrumentId, boolean halted) {
+        return haltEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .instrumentId(instrumentId)
+                .halted(encodeFlag(halted))
+                .limit();
+    }
+
+    public int writeDisableAccount(long controlVersion, int accountId, boolean disabled) {
+        return disableAccountEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .accountId(accountId)
+                .disabled(encodeFlag(disabled))
+                .limit();
+    }
+
+    public int writePolicy(
+            long controlVersion, PolicyKind policy, int disabledFeatures, int parkPercent, int parkIdleMillis) {
+        return policyEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .policy(policy)
+                .disabledFeatures(disabledFeatures)
+                .parkPercent(parkPercent)
+                .parkIdleMillis(parkIdleMillis)
+                .limit();
+    }
+
+    public int writeControlVersion(long controlVersion) {
+        return controlVersionEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .limit();
+    }
+
+    public int writeDisconnectTimeout(int accountId, int timeoutMillis) {
+        return disconnectTimeoutEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .timeoutMillis(timeoutMillis)
+                .limit();
+    }
+
+    public int writeEarlyCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        return earlyCancelEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .targetRequestId(targetRequestId)
+                .limit();
+    }
+
+    public int writeSiteContact(int site, boolean reachable, long roundTripNanos, long silenceNanos) {
+        return siteContactEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .site((short) site)
+                .reachable(encodeFlag(reachable))
+                .roundTripNanos(roundTripNanos)
+                .silenceNanos(silenceNanos)
+                .limit();
+    }
+
+    public int writeFenceVote(int site) {
+        return fenceVoteEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .site((short) site)
+                .limit();
+    }
+
+    public int writeRetireSite(int site, int incarnation) {
+        return retireSiteEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .site((short) site)
+                .incarnation(incarnation)
+                .limit();
+    }
+
+    public int writeJoinSite(int site, int incarnation) {
+        return joinSiteEncoder
+                .wrapAndApplyHeader(buffer, 0, header)
+                .site((short) site)
+                .incarnation(incarnation)
+                .limit();
+    }
+
+    static short encodeFlag(boolean value) {
+        return (short) (value ? 1 : 0);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.command.EntryHeaderEncoder;
+import dev.mulberry.engine.command.MessageHeaderEncoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Builds one entry of the command log, at offset 0 of a reused buffer: a header, then length-prefixed commands. */
+public final class EntryWriter {
+    /** The length of an entry without commands. */
+    public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH + EntryHeaderEncoder.BLOCK_LENGTH;
+
+    private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder messageHeader = new MessageHeaderEncoder();
+    private final EntryHeaderEncoder entryHeader = new EntryHeaderEncoder();
+    private int length = HEADER_BYTES;
+
+    /** Discards the commands. */
+    public void reset() {
+        length = HEADER_BYTES;
+    }
+
+    /** Appends a command that starts with its SBE header. */
+    public void appendCommand(DirectBuffer command, int offset, int commandLength) {
+        buffer.putInt(length, commandLength, ByteOrder.LITTLE_ENDIAN);
+        buffer.putBytes(length + Integer.BYTES, command, offset, commandLength);
+        length += Integer.BYTES + commandLength;
+    }
+
+    /**
+     * Writes the header, before or after the commands.
+     *
+     * @param wallNanos a wall reading that passed the clock check, or {@code HybridTimestamp.UNSTAMPED}
+     * @param shardTimeNanos {@link ShardEngine#getShardTimeNanos} when leadership began, plus the monotonic time since
+     * @param originVerified false while the site may have been rolled back; like an unstamped entry, it logs no event
+     */
+    public void writeHeader(long wallNanos, long shardTimeNanos, boolean originVerified) {
+        entryHeader
+                .wrapAndApplyHeader(buffer, 0, messageHeader)
+                .wallNanos(wallNanos)
+                .shardTimeNanos(shardTimeNanos)
+                .originVerified(CommandWriter.encodeFlag(originVerified));
+    }
+
+    public boolean hasCommands() {
+        return length > HEADER_BYTES;
+    }
+
+    public DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    public int getLength() {
+        return length;
+    }
+}

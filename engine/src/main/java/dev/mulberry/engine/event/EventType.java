@@ -1,0 +1,212 @@
+package dev.mulberry.engine.event;
+
+import static dev.mulberry.engine.event.EventField.ACCOUNT_ID;
+import static dev.mulberry.engine.event.EventField.EPOCH;
+import static dev.mulberry.engine.event.EventField.FILLED_QUANTITY;
+import static dev.mulberry.engine.event.EventField.FLAGS;
+import static dev.mulberry.engine.event.EventField.INCARNATION;
+import static dev.mulberry.engine.event.EventField.INDEX_A;
+import static dev.mulberry.engine.event.EventField.INDEX_B;
+import static dev.mulberry.engine.event.EventField.INDEX_C;
+import static dev.mulberry.engine.event.EventField.INSTRUMENT_ID;
+import static dev.mulberry.engine.event.EventField.MIN_QUANTITY;
+import static dev.mulberry.engine.event.EventField.POSTING_ACCOUNT_ID;
+import static dev.mulberry.engine.event.EventField.POSTING_REQUEST_ID;
+import static dev.mulberry.engine.event.EventField.POSTING_SITE;
+import static dev.mulberry.engine.event.EventField.PRICE;
+import static dev.mulberry.engine.event.EventField.PRIORITY_TIMESTAMP;
+import static dev.mulberry.engine.event.EventField.QUANTITY;
+import static dev.mulberry.engine.event.EventField.QUANTITY_A;
+import static dev.mulberry.engine.event.EventField.QUANTITY_B;
+import static dev.mulberry.engine.event.EventField.QUANTITY_C;
+import static dev.mulberry.engine.event.EventField.REASON;
+import static dev.mulberry.engine.event.EventField.REMAINING_QUANTITY;
+import static dev.mulberry.engine.event.EventField.REQUEST_ID;
+import static dev.mulberry.engine.event.EventField.SIDE;
+import static dev.mulberry.engine.event.EventField.SITE;
+import static dev.mulberry.engine.event.EventField.SUSPEND_AFTER_MILLIS;
+import static dev.mulberry.engine.event.EventField.TARGET_REQUEST_ID;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event table: each type's code and its fields in encoding order. Codes and field lists are part of the disk and
+ * wire formats, so a change needs a new code.
+ */
+public enum EventType {
+    /** The origin has committed each log up to these indexes: acknowledgement, causal dependency and evidence. */
+    IMPORTED(1, INDEX_A, INDEX_B, INDEX_C),
+    /** The request changed nothing. */
+    REJECTED(2, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
+    /** A new posting, with each site's share. */
+    POSTED(
+            3,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            MIN_QUANTITY,
+            SUSPEND_AFTER_MILLIS,
+            QUANTITY_A,
+            QUANTITY_B,
+            QUANTITY_C),
+    /** A trade from the origin's share. The filled and remaining quantities are the order's; 0 remaining ends it. */
+    FILL(
+            4,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            POSTING_ACCOUNT_ID,
+            POSTING_REQUEST_ID,
+            POSTING_SITE,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            FILLED_QUANTITY,
+            REMAINING_QUANTITY,
+            FLAGS),
+    /** The order waits for quota. */
+    ORDER_QUEUED(5, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SIDE, PRICE, FILLED_QUANTITY, REMAINING_QUANTITY, FLAGS),
+    /** The remainder of a DAY order rests at the origin. */
+    ORDER_RESTING(6, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SIDE, PRICE, FILLED_QUANTITY, REMAINING_QUANTITY, FLAGS),
+    /** The order ended with a remainder. */
+    ORDER_EXPIRED(
+            7, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SIDE, PRICE, FILLED_QUANTITY, REMAINING_QUANTITY, FLAGS, REASON),
+    /** The final answer to a cancel of a queued or resting order, logged by the order's site. It ends the order. */
+    ORDER_CANCELLED(
+            8,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            TARGET_REQUEST_ID,
+            SIDE,
+            PRICE,
+            FILLED_QUANTITY,
+            REMAINING_QUANTITY,
+            FLAGS),
+    /** Each site stops filling the target when it applies this. With an unknown posting site it is a tombstone. */
+    CANCEL_PENDING(9, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
+    /**
+     * The final answer to a cancel; it retires what is left of the posting. The reason is TARGET_CLOSED if the target
+     * had already ended, and UNKNOWN_TARGET if it is live at no site.
+     */
+    CANCELLED(10, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, FILLED_QUANTITY, REASON),
+    /** Ends a tombstone whose cancel was answered by ORDER_CANCELLED. It is not reported. */
+    TOMBSTONE_REMOVED(11, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
+    /** A mass cancel is accepted. Each target then gets its own cancel events, with this request id. */
+    MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
+    /** An amend is pending until SITE, the posting's home, executes it. */
+    AMEND_REQUESTED(13, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, SITE),
+    /** An amend is pending because the home's share does not cover it. Each site freezes the posting. */
+    REDUCTION_STARTED(14, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY),
+    /** Rejects a pending reduction that a later amend or a cancel superseded. */
+    REDUCTION_REJECTED(15, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, REASON),
+    /** The final answer to an amend of the price alone. QUANTITY is the unchanged total. */
+    REPRICED(16, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, SIDE, PRICE, QUANTITY),
+    /** The final answer to an amend of the total. It retires QUANTITY_A to _C from the shares, or issues to the home. */
+    AMENDED(
+            17,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            TARGET_REQUEST_ID,
+            POSTING_SITE,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            QUANTITY_A,
+            QUANTITY_B,
+            QUANTITY_C),
+    /** The home saw that nothing is left of the posting, and every site forgets it. It is not reported. */
+    POSTING_CLOSED(18, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, FILLED_QUANTITY),
+    /** The origin stopped filling the posting because its home is silent. */
+    SUSPENDED(19, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE),
+    /** The origin fills the posting again. */
+    RESUMED(20, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE),
+    /** The home reports the total QUANTITY of the posting that retired sites held. */
+    IN_DOUBT(21, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
+    /**
+     * Asks each site for QUANTITY_A to _C of postings on SIDE at PRICE or better, for an order that has QUANTITY left
+     * and can use no less than MIN_QUANTITY.
+     */
+    QUOTA_REQUESTED(
+            22,
+            INSTRUMENT_ID,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            MIN_QUANTITY,
+            PRIORITY_TIMESTAMP,
+            QUANTITY_A,
+            QUANTITY_B,
+            QUANTITY_C),
+    /** Moves each item's quantity from the origin's share to the share of SITE. */
+    TRANSFER(23, INSTRUMENT_ID, SITE),
+    /** Once chosen, moves each item's quantity from the origin's share to its reserve. */
+    PARK(24, INSTRUMENT_ID, EPOCH),
+    /** Once chosen, moves each item's quantity from the origin's reserve to the share of SITE. */
+    RELEASE(25, INSTRUMENT_ID, EPOCH, SITE),
+    /** Once chosen, ends the origin's reserve epoch and carries its reserve into the next. */
+    ROLLOVER(26, EPOCH),
+    /** The origin's later imports choose no event of this reserve epoch of SITE. Two votes reclaim the reserve. */
+    FENCE_VOTE(27, SITE, EPOCH),
+    /** The origin takes nothing more from this incarnation of SITE. Both survivors' events close its log. */
+    SITE_RETIRED(28, SITE, INCARNATION),
+    /** The origin admits this new incarnation of SITE, which starts after importing both survivors' events. */
+    SITE_JOINED(29, SITE, INCARNATION),
+    /** The origin halted one instrument, or all (-1). */
+    TRADING_HALTED(30, INSTRUMENT_ID),
+    /** The origin ended a halt. */
+    TRADING_RESUMED(31, INSTRUMENT_ID);
+
+    private static final @Nullable EventType[] BY_CODE = new EventType[1 << Byte.SIZE];
+
+    static {
+        for (EventType type : values()) {
+            BY_CODE[type.code] = type;
+        }
+    }
+
+    private final int code;
+    private final long fieldMask;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never modified; the codec iterates over it for every event.
+    private final int[] slots;
+
+    EventType(int code, EventField... fields) {
+        this.code = code;
+        slots = Arrays.stream(fields).mapToInt(EventField::getSlot).toArray();
+        fieldMask = Arrays.stream(slots).mapToLong(slot -> 1L << slot).sum();
+    }
+
+    public boolean hasField(EventField field) {
+        return (fieldMask & (1L << field.getSlot())) != 0;
+    }
+
+    /** Returns a new list of the fields in encoding order. */
+    public List<EventField> getFields() {
+        EventField[] fields = EventField.values();
+        return Arrays.stream(slots).mapToObj(slot -> fields[slot]).toList();
+    }
+
+    /** Returns whether a list of (posting, quantity) items follows the fields. */
+    public boolean hasItems() {
+        return this == TRANSFER || this == PARK || this == RELEASE;
+    }
+
+    static @Nullable EventType findByCode(byte code) {
+        return BY_CODE[Byte.toUnsignedInt(code)];
+    }
+
+    byte getCode() {
+        return (byte) code;
+    }
+
+    int[] getSlots() {
+        return slots;
+    }
+}

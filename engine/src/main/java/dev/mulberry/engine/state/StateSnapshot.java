@@ -1,0 +1,117 @@
+package dev.mulberry.engine.state;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * An immutable capture of a {@link StateStore}, for one use on any thread. {@link #writeTo}, {@link #computeHash} and
+ * {@link #close} each end it; until then the engine copies every page that it changes.
+ *
+ * <p>The format is a version and a layout hash, then for each table its allocated pages as (index, little-endian longs)
+ * and an end marker. The snapshot store adds the checksum.
+ */
+public final class StateSnapshot implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+    private static final int END_OF_TABLE = -1;
+    private static final int MAX_PAGE_INDEX = 1 << 22;
+
+    private final int layoutHash;
+    private final long[][][] tables;
+    private final AtomicInteger openSnapshotCount;
+    private final AtomicBoolean consumed = new AtomicBoolean();
+
+    StateSnapshot(int layoutHash, long[][][] tables, AtomicInteger openSnapshotCount) {
+        this.layoutHash = layoutHash;
+        this.tables = tables;
+        this.openSnapshotCount = openSnapshotCount;
+        openSnapshotCount.incrementAndGet();
+    }
+
+    /** Writes the state and leaves {@code output} open. */
+    public void writeTo(OutputStream output) throws IOException {
+        markConsumed();
+        try {
+            DataOutputStream data = new DataOutputStream(output);
+            ByteBuffer bytes = allocatePageBuffer();
+            data.writeInt(FORMAT_VERSION);
+            data.writeInt(layoutHash);
+            for (long[][] pages : tables) {
+                for (int index = 0; index < pages.length; index++) {
+                    if (Table.isAllocated(pages[index])) {
+                        data.writeInt(index);
+                        bytes.asLongBuffer().put(pages[index]);
+                        data.write(bytes.array(), bytes.arrayOffset(), pages[index].length * Long.BYTES);
+                    }
+                }
+                data.writeInt(END_OF_TABLE);
+            }
+        } finally {
+            openSnapshotCount.decrementAndGet();
+        }
+    }
+
+    /** Returns a hash that is equal on replicas that have applied the same entries. */
+    public long computeHash() {
+        markConsumed();
+        long hash = layoutHash;
+        for (long[][] pages : tables) {
+            for (int index = 0; index < pages.length; index++) {
+                if (Table.isAllocated(pages[index])) {
+                    hash = Arrays.stream(pages[index]).reduce(KeyHash.combine(hash, index), KeyHash::combine);
+                }
+            }
+            hash = KeyHash.combine(hash, END_OF_TABLE);
+        }
+        openSnapshotCount.decrementAndGet();
+        return hash;
+    }
+
+    /** Discards a snapshot that was not used. */
+    @Override
+    public void close() {
+        if (!consumed.getAndSet(true)) {
+            openSnapshotCount.decrementAndGet();
+        }
+    }
+
+    static void readTables(InputStream input, int expectedLayoutHash, List<Table> tables) throws IOException {
+        DataInputStream data = new DataInputStream(input);
+        int version = data.readInt();
+        int layoutHash = data.readInt();
+        if (version != FORMAT_VERSION || layoutHash != expectedLayoutHash) {
+            throw new IOException(
+                    "engine snapshot has format version %d and layout %08x, but this release reads %d and %08x"
+                            .formatted(version, layoutHash, FORMAT_VERSION, expectedLayoutHash));
+        }
+        ByteBuffer bytes = allocatePageBuffer();
+        for (Table table : tables) {
+            table.discardAllPages();
+            for (int index = data.readInt(); index != END_OF_TABLE; index = data.readInt()) {
+                if (index < 0 || index > MAX_PAGE_INDEX) {
+                    throw new IOException("engine snapshot has page index " + index + ", outside 0.." + MAX_PAGE_INDEX);
+                }
+                data.readFully(bytes.array(), bytes.arrayOffset(), table.getPageLongs() * Long.BYTES);
+                bytes.asLongBuffer().get(table.acquirePage(index));
+            }
+        }
+    }
+
+    private static ByteBuffer allocatePageBuffer() {
+        return ByteBuffer.allocate(Table.MAX_PAGE_LONGS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private void markConsumed() {
+        if (consumed.getAndSet(true)) {
+            throw new IllegalStateException("a snapshot can be used once; capture another");
+        }
+    }
+}

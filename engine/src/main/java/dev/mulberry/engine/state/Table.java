@@ -1,0 +1,143 @@
+package dev.mulberry.engine.state;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.BitUtil;
+
+/**
+ * A sparse array of fixed-width rows of {@code long}s, in pages that are allocated on first write. Unwritten cells read
+ * as 0.
+ *
+ * <p>A snapshot shares the pages. The first write to a page after a capture copies it, but only if a snapshot is still
+ * open, so a shard allocates nothing between snapshots.
+ *
+ * <p>Columns of {@code int}s are numbered in halves: int columns 2n and 2n + 1 occupy long column n. {@link RowLayout}
+ * assigns both kinds.
+ */
+public final class Table {
+    /** The null reference. Allocated rows start at 1, so that a zeroed cell refers to nothing. */
+    public static final int NO_ROW = 0;
+
+    static final int MAX_PAGE_LONGS = 1024;
+
+    /** Stands for every unallocated page, so that reads need no null check. Never written. */
+    private static final long[] ZERO_PAGE = new long[MAX_PAGE_LONGS];
+
+    private final AtomicInteger openSnapshotCount;
+    private final int width;
+    private final int pageShift;
+    private final int rowMask;
+    private long[][] pages = {};
+    private boolean[] writable = {};
+    private long[] sparePage = ZERO_PAGE;
+
+    Table(int width, AtomicInteger openSnapshotCount) {
+        this.width = width;
+        this.openSnapshotCount = openSnapshotCount;
+        int rowsPerPage = Integer.highestOneBit(MAX_PAGE_LONGS / width);
+        pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
+        rowMask = rowsPerPage - 1;
+    }
+
+    public long get(int row, int column) {
+        int pageIndex = row >>> pageShift;
+        return pageIndex < pages.length ? pages[pageIndex][(row & rowMask) * width + column] : 0;
+    }
+
+    public void set(int row, int column, long value) {
+        getWritablePage(row)[(row & rowMask) * width + column] = value;
+    }
+
+    /** Adds {@code delta} to a cell and returns the new value. */
+    public long add(int row, int column, long delta) {
+        long[] page = getWritablePage(row);
+        int cell = (row & rowMask) * width + column;
+        page[cell] += delta;
+        return page[cell];
+    }
+
+    public int getInt(int row, int intColumn) {
+        return (int) (get(row, intColumn >> 1) >> ((intColumn & 1) * Integer.SIZE));
+    }
+
+    public void setInt(int row, int intColumn, int value) {
+        long[] page = getWritablePage(row);
+        int cell = (row & rowMask) * width + (intColumn >> 1);
+        int shift = (intColumn & 1) * Integer.SIZE;
+        page[cell] = (page[cell] & ~(0xFFFF_FFFFL << shift)) | (Integer.toUnsignedLong(value) << shift);
+    }
+
+    public void addInt(int row, int intColumn, int delta) {
+        setInt(row, intColumn, getInt(row, intColumn) + delta);
+    }
+
+    public void clearRow(int row) {
+        int start = (row & rowMask) * width;
+        Arrays.fill(getWritablePage(row), start, start + width, 0);
+    }
+
+    int getRowsPerPage() {
+        return rowMask + 1;
+    }
+
+    int getPageLongs() {
+        return getRowsPerPage() * width;
+    }
+
+    /** Zeroes the page of {@code row} and keeps its memory for the next page that is needed. */
+    void discardPage(int row) {
+        int pageIndex = row >>> pageShift;
+        if (writable[pageIndex] || openSnapshotCount.get() == 0) {
+            sparePage = pages[pageIndex];
+        }
+        pages[pageIndex] = ZERO_PAGE;
+        writable[pageIndex] = false;
+    }
+
+    long[][] capturePages() {
+        Arrays.fill(writable, false);
+        return pages.clone();
+    }
+
+    void discardAllPages() {
+        pages = new long[0][];
+        writable = new boolean[0];
+    }
+
+    /** Returns the page for writing, after allocating or copying it if necessary. */
+    long[] acquirePage(int pageIndex) {
+        if (pageIndex >= pages.length) {
+            int oldLength = pages.length;
+            pages = Arrays.copyOf(pages, BitUtil.findNextPositivePowerOfTwo(pageIndex + 1));
+            writable = Arrays.copyOf(writable, pages.length);
+            Arrays.fill(pages, oldLength, pages.length, ZERO_PAGE);
+        }
+        if (!isAllocated(pages[pageIndex])) {
+            pages[pageIndex] = allocatePage();
+        } else if (openSnapshotCount.get() > 0) {
+            pages[pageIndex] = pages[pageIndex].clone();
+        }
+        writable[pageIndex] = true;
+        return pages[pageIndex];
+    }
+
+    @SuppressWarnings("ReferenceEquality") // ZERO_PAGE is a sentinel.
+    static boolean isAllocated(long[] page) {
+        return page != ZERO_PAGE;
+    }
+
+    private long[] getWritablePage(int row) {
+        int pageIndex = row >>> pageShift;
+        return pageIndex < writable.length && writable[pageIndex] ? pages[pageIndex] : acquirePage(pageIndex);
+    }
+
+    private long[] allocatePage() {
+        if (!isAllocated(sparePage)) {
+            return new long[getPageLongs()];
+        }
+        long[] page = sparePage;
+        sparePage = ZERO_PAGE;
+        Arrays.fill(page, 0);
+        return page;
+    }
+}

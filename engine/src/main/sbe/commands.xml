@@ -1,0 +1,157 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The command log of a shard. A change to the matching rules raises the version, which every entry carries. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.engine.command" id="2" version="1"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="eventBytes">
+      <type name="length" primitiveType="uint32" maxValue="1048576"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <type name="flag" primitiveType="uint8" description="0 or 1"/>
+    <enum name="PolicyKind" encodingType="uint8">
+      <validValue name="STATIC" description="Equal shares that never move">0</validValue>
+      <validValue name="NAIVE" description="Equal shares, and one request per short order">1</validValue>
+    </enum>
+  </types>
+
+  <!-- Starts every entry. Each command follows as an int32 length and a message. -->
+  <sbe:message name="EntryHeader" id="1">
+    <field name="wallNanos" id="1" type="int64" description="The checked wall time, or UNSTAMPED"/>
+    <field name="shardTimeNanos" id="2" type="int64" description="Monotonic across leaders; drives all timeouts"/>
+    <field name="originVerified" id="3" type="flag" description="0 while the site may have been rolled back"/>
+  </sbe:message>
+
+  <!-- A dealer's firm offer or bid. -->
+  <sbe:message name="PostCommand" id="2">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="side" id="4" type="uint8" description="The value of the protocol's Side"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="minQuantity" id="7" type="int64"/>
+    <field name="suspendAfterSilenceMillis" id="8" type="int32"/>
+  </sbe:message>
+
+  <!-- Changes the price or the lifetime total of a posting; 0 keeps a value. -->
+  <sbe:message name="AmendCommand" id="3">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- A trader's limit order. -->
+  <sbe:message name="OrderCommand" id="4">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="side" id="4" type="uint8" description="The value of the protocol's Side"/>
+    <field name="timeInForce" id="5" type="uint8" description="The value of the protocol's TimeInForce"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="quantity" id="7" type="int64"/>
+    <field name="minQuantity" id="8" type="int64"/>
+    <field name="quotaWaitMillis" id="9" type="int32"/>
+  </sbe:message>
+
+  <!-- Cancels a posting or an order of any site. -->
+  <sbe:message name="CancelCommand" id="5">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Cancels the account's ids below requestId; the maximum int64 means all that this site knows. -->
+  <sbe:message name="MassCancelCommand" id="6">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- Consecutive events of one origin log. -->
+  <sbe:message name="ImportCommand" id="7">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="sourceSite" id="2" type="uint8" description="The site that sent or relayed the events"/>
+    <field name="sourceIncarnation" id="3" type="int32"/>
+    <field name="firstIndex" id="4" type="int64"/>
+    <field name="previousHash" id="5" type="int64" description="The running hash at firstIndex - 1"/>
+    <field name="lastHash" id="6" type="int64" description="The running hash after the last event"/>
+    <data name="events" id="7" type="eventBytes"/>
+  </sbe:message>
+
+  <!-- Halts or resumes one instrument, or the venue if instrumentId is -1. -->
+  <sbe:message name="HaltCommand" id="8">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="halted" id="3" type="flag"/>
+  </sbe:message>
+
+  <!-- Disables an account and cancels all that it has, or enables it. -->
+  <sbe:message name="DisableAccountCommand" id="9">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="disabled" id="3" type="flag"/>
+  </sbe:message>
+
+  <!-- Selects the quota policy and the parking policy. -->
+  <sbe:message name="PolicyCommand" id="10">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="policy" id="2" type="PolicyKind"/>
+    <field name="disabledFeatures" id="3" type="int32" description="A bit set that the policy defines, for ablation"/>
+    <field name="parkPercent" id="4" type="int32" description="The part of idle quota to park; 0 turns the reserve off"/>
+    <field name="parkIdleMillis" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- Follows the control commands of one version. Commands of older versions are then ignored. -->
+  <sbe:message name="ControlVersionCommand" id="11">
+    <field name="controlVersion" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Stores an account's cancel-on-disconnect timeout for the leader, which runs the timer; 0 clears it. -->
+  <sbe:message name="DisconnectTimeoutCommand" id="12">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="timeoutMillis" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Stops fills of the target of a cancel that another site has committed and this one has not imported. -->
+  <sbe:message name="EarlyCancelCommand" id="13">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Reports a change of a peer's reachability or round trip. The engine extrapolates the silence. -->
+  <sbe:message name="SiteContactCommand" id="14">
+    <field name="site" id="1" type="uint8"/>
+    <field name="reachable" id="2" type="flag"/>
+    <field name="roundTripNanos" id="3" type="int64" description="0 keeps the last value"/>
+    <field name="silenceNanos" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Votes to reclaim the reserve of a site that neither peer hears. -->
+  <sbe:message name="FenceVoteCommand" id="15">
+    <field name="site" id="1" type="uint8"/>
+  </sbe:message>
+
+  <!-- The operator's order to retire an incarnation, which may be this one. -->
+  <sbe:message name="RetireSiteCommand" id="16">
+    <field name="site" id="1" type="uint8"/>
+    <field name="incarnation" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- The operator's order to admit the given new incarnation. An empty engine of that site adopts it. -->
+  <sbe:message name="JoinSiteCommand" id="17">
+    <field name="site" id="1" type="uint8"/>
+    <field name="incarnation" id="2" type="int32"/>
+  </sbe:message>
+</sbe:messageSchema>
