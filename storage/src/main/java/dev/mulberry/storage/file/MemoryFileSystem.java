@@ -4,6 +4,7 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -89,6 +90,31 @@ public final class MemoryFileSystem implements FileSystem {
     /** Inverts one bit of an existing file, also for open handles. */
     public void flipBit(String path, long bitIndex) {
         getFile(path).flipBit(bitIndex);
+    }
+
+    /**
+     * Flips a bit in, overwrites a range of, or shortens one random non-empty file of a stopped node.
+     *
+     * @return false if no such file's path starts with {@code prefix}
+     */
+    public boolean damageRandomFile(String prefix, RandomGenerator random) {
+        List<String> paths = listPaths(prefix).stream()
+                .filter(path -> getFile(path).getSize() > 0)
+                .toList();
+        if (paths.isEmpty()) {
+            return false;
+        }
+        String path = paths.get(random.nextInt(paths.size()));
+        byte[] contents = getContents(path);
+        int start = random.nextInt(contents.length);
+        int end = Math.min(contents.length, start + 1 + random.nextInt(getBlockBytes()));
+        switch (random.nextInt(3)) {
+            case 0 -> contents[start] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            case 1 -> Arrays.fill(contents, start, end, (byte) random.nextInt(-1, 1));
+            default -> contents = Arrays.copyOf(contents, start);
+        }
+        setContents(path, contents);
+        return true;
     }
 
     /** Makes writes fail that would grow the total size of all files beyond {@code capacityBytes}. */

@@ -2,16 +2,20 @@ package dev.mulberry.storage.history;
 
 import static dev.mulberry.storage.history.HistoryEvent.NO_KEY;
 
+import java.util.Arrays;
+import org.agrona.collections.IntHashSet;
+
 /**
  * Selects the events of one origin log that meet all of these conditions.
  *
  * @param fromIndex the first index, inclusive
  * @param toIndex the last index, inclusive; it may lie beyond the log's end
  * @param maxBytes the page ends with the event that takes it to this size, counting 40 bytes besides each event's own
- * @param account matches either account key, or is {@link HistoryEvent#NO_KEY} for any
+ * @param accounts contains either account key, or is empty for any. It must not change while the query is in use
  * @param instrument matches the instrument key, or is {@link HistoryEvent#NO_KEY} for any
  */
-public record HistoryQuery(long fromIndex, long toIndex, int maxBytes, long minTimestamp, int account, int instrument) {
+public record HistoryQuery(
+        long fromIndex, long toIndex, int maxBytes, long minTimestamp, IntHashSet accounts, int instrument) {
     public HistoryQuery {
         if (fromIndex < 1 || maxBytes < 1) {
             throw new IllegalArgumentException(
@@ -20,29 +24,38 @@ public record HistoryQuery(long fromIndex, long toIndex, int maxBytes, long minT
     }
 
     public static HistoryQuery ofRange(long fromIndex, long toIndex, int maxBytes) {
-        return new HistoryQuery(fromIndex, toIndex, maxBytes, Long.MIN_VALUE, NO_KEY, NO_KEY);
+        return new HistoryQuery(fromIndex, toIndex, maxBytes, Long.MIN_VALUE, new IntHashSet(), NO_KEY);
     }
 
     public HistoryQuery withMinTimestamp(long newMinTimestamp) {
-        return new HistoryQuery(fromIndex, toIndex, maxBytes, newMinTimestamp, account, instrument);
+        return new HistoryQuery(fromIndex, toIndex, maxBytes, newMinTimestamp, accounts, instrument);
     }
 
-    public HistoryQuery withAccount(int newAccount) {
-        return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, newAccount, instrument);
+    /** Selects the events of any of the given accounts, so that one scan can serve many sessions. */
+    public HistoryQuery withAccount(int... anyOfAccounts) {
+        IntHashSet newAccounts = new IntHashSet(2 * anyOfAccounts.length);
+        Arrays.stream(anyOfAccounts).filter(account -> account != NO_KEY).forEach(newAccounts::add);
+        return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, newAccounts, instrument);
     }
 
     public HistoryQuery withInstrument(int newInstrument) {
-        return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, account, newInstrument);
+        return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, accounts, newInstrument);
     }
 
     /** Returns the query for the next page, given {@link HistoryPage#getNextIndex}. */
     public HistoryQuery withFromIndex(long newFromIndex) {
-        return new HistoryQuery(newFromIndex, toIndex, maxBytes, minTimestamp, account, instrument);
+        return new HistoryQuery(newFromIndex, toIndex, maxBytes, minTimestamp, accounts, instrument);
     }
 
     boolean matches(HistoryEvent event) {
         return event.getTimestamp() >= minTimestamp
-                && (account == NO_KEY || account == event.getFirstAccount() || account == event.getSecondAccount())
+                && (accounts.isEmpty()
+                        || containsAccount(event.getFirstAccount())
+                        || containsAccount(event.getSecondAccount()))
                 && (instrument == NO_KEY || instrument == event.getInstrument());
+    }
+
+    private boolean containsAccount(int account) {
+        return account != NO_KEY && accounts.contains(account);
     }
 }

@@ -2,6 +2,8 @@ package dev.mulberry.storage.history;
 
 import static dev.mulberry.storage.history.HistoryEvent.NO_KEY;
 
+import org.agrona.collections.MutableBoolean;
+
 /**
  * A block's Bloom filter over its account and instrument keys, which lets a filtered read skip the block without
  * decompressing it. The bit positions are part of the disk format.
@@ -30,7 +32,11 @@ final class KeyFilter {
     }
 
     boolean mayMatch(HistoryQuery query) {
-        return mayContain(ACCOUNT, query.account()) && mayContain(INSTRUMENT, query.instrument());
+        MutableBoolean mayContainAccount = new MutableBoolean(query.accounts().isEmpty());
+        // Unlike the set's iterator, forEachInt keeps no state in the set, which the loop may be reading too.
+        query.accounts()
+                .forEachInt(account -> mayContainAccount.set(mayContainAccount.get() || mayContain(ACCOUNT, account)));
+        return mayContainAccount.get() && mayContain(INSTRUMENT, query.instrument());
     }
 
     private void addKey(long kind, int key) {

@@ -159,13 +159,18 @@ public final class OriginLog {
             return;
         }
         unwrittenBlockCount++;
-        executor.execute(() -> storedLog.appendBlock(block), () -> unwrittenBlockCount--);
-        EventBatch writtenBlock = null;
-        while (tail.size() >= settings.tailBlockCount() && tail.size() > unwrittenBlockCount) {
-            writtenBlock = tail.removeFirst();
-            writtenBlock.clear();
+        executor.execute(() -> storedLog.appendBlock(block), this::onBlockWritten);
+        boolean canReuseOldest = tail.size() >= settings.tailBlockCount() && tail.size() > unwrittenBlockCount;
+        EventBatch openBlock = canReuseOldest ? tail.removeFirst() : new EventBatch();
+        openBlock.clear();
+        tail.add(openBlock);
+    }
+
+    private void onBlockWritten() {
+        unwrittenBlockCount--;
+        while (tail.size() > Math.max(settings.tailBlockCount(), unwrittenBlockCount + 1)) {
+            tail.removeFirst();
         }
-        tail.add(writtenBlock == null ? new EventBatch() : writtenBlock);
     }
 
     private void resetTail(LogPosition position) {

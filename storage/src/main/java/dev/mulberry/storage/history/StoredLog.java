@@ -107,7 +107,7 @@ final class StoredLog {
 
     private static void scanBlocks(BlockCursor cursor, long lastIndex, HistoryPage page) throws IOException {
         HistoryQuery query = page.getQuery();
-        boolean hasKeys = query.account() != NO_KEY || query.instrument() != NO_KEY;
+        boolean hasKeys = !query.accounts().isEmpty() || query.instrument() != NO_KEY;
         int decodedCount = 0;
         while (cursor.getPosition().index() < lastIndex
                 && !page.isFinished()

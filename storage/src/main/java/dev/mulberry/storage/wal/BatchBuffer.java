@@ -10,6 +10,7 @@ final class BatchBuffer {
     private final ByteBuffer header = BatchHeader.FORMAT.allocateBuffer();
     private final int blockBytes;
     private byte[] bytes;
+    private int previousChecksum;
     private int sizeBytes = BatchHeader.SIZE_BYTES;
 
     BatchBuffer(int blockBytes) {
@@ -41,6 +42,7 @@ final class BatchBuffer {
     /** Completes the header and the padding, and returns an array that starts with the batch. */
     byte[] encode(long segmentNumber, long firstLiveSegmentNumber, long batchNumber) {
         Arrays.fill(bytes, sizeBytes, getPaddedBytes(), (byte) 0);
+        int payloadChecksum = FormatHeader.computeChecksum(bytes, BatchHeader.SIZE_BYTES, getPayloadBytes());
         BatchHeader.FORMAT
                 .beginEncoding(header)
                 .putLong(segmentNumber)
@@ -48,7 +50,9 @@ final class BatchBuffer {
                 .putLong(batchNumber)
                 .putInt(getPaddedBytes())
                 .putInt(getPayloadBytes())
-                .putInt(FormatHeader.computeChecksum(bytes, BatchHeader.SIZE_BYTES, getPayloadBytes()));
+                .putInt(payloadChecksum)
+                .putInt(previousChecksum);
+        previousChecksum = payloadChecksum;
         BatchHeader.FORMAT.finishEncoding(header, bytes);
         return bytes;
     }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstLiveSegmentNumber the oldest segment that replay needs; the same in all batches of a segment
  * @param batchNumber consecutive across segments, which exposes a segment that lost its end
  * @param paddedBytes the distance to the next batch
+ * @param previousChecksum the payload checksum of the preceding batch of this run. If damage hides a segment and its
+ *     number is used again, this keeps its old batches from continuing the new ones
  */
 record BatchHeader(
         long segmentNumber,
@@ -19,9 +21,10 @@ record BatchHeader(
         long batchNumber,
         int paddedBytes,
         int payloadBytes,
-        int payloadChecksum) {
+        int payloadChecksum,
+        int previousChecksum) {
     static final FormatHeader FORMAT =
-            new FormatHeader("write-ahead log batch", 0x4C41574D, 1, 3 * Long.BYTES + 3 * Integer.BYTES);
+            new FormatHeader("write-ahead log batch", 0x4C41574D, 1, 3 * Long.BYTES + 4 * Integer.BYTES);
     static final int SIZE_BYTES = FORMAT.getSizeBytes();
 
     /** Returns the intact header at {@code offset}, or null. */
@@ -33,6 +36,7 @@ record BatchHeader(
                         fields.getLong(),
                         fields.getLong(),
                         fields.getLong(),
+                        fields.getInt(),
                         fields.getInt(),
                         fields.getInt(),
                         fields.getInt());

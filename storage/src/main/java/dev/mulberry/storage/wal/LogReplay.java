@@ -94,13 +94,16 @@ final class LogReplay {
     /** Returns whether the segment continues the log with at least one batch. */
     private boolean replaySegment(long segmentNumber, byte[] bytes) throws IOException {
         int offset = 0;
+        int previousChecksum = 0;
         BatchHeader header = BatchHeader.decode(bytes, offset, bytes.length);
         while (header != null
                 && header.segmentNumber() == segmentNumber
                 && header.batchNumber() == nextBatchNumber
+                && (offset == 0 || header.previousChecksum() == previousChecksum)
                 && header.hasIntactPayload(bytes, offset)) {
             replayRecords(new UnsafeBuffer(bytes, offset + BatchHeader.SIZE_BYTES, header.payloadBytes()));
             nextBatchNumber++;
+            previousChecksum = header.payloadChecksum();
             offset += header.paddedBytes();
             header = BatchHeader.decode(bytes, offset, bytes.length);
         }
