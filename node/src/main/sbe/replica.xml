@@ -12,11 +12,55 @@
       <type name="length" primitiveType="uint32" maxValue="1048576"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
   </types>
 
   <sbe:message name="LeaderAnnouncement" id="1"
                description="From a serving leader to every gateway loop and control loop of its site">
     <field name="group" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotRequest" id="2">
+    <field name="minIndex" id="1" type="int64"/>
+    <field name="fileOffset" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotOffer" id="3">
+    <field name="minIndex" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="SnapshotData" id="4">
+    <field name="snapshotId" id="1" type="int64"/>
+    <field name="totalBytes" id="2" type="int64"/>
+    <field name="fileOffset" id="3" type="int64"/>
+    <data name="bytes" id="4" type="Bytes"/>
+  </sbe:message>
+
+  <sbe:message name="HistoryRequest" id="5">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="fromIndex" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="HistoryData" id="6">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="firstIndex" id="2" type="int64"/>
+    <group name="events" id="3">
+      <field name="runningHash" id="4" type="int64"/>
+      <field name="timestamp" id="5" type="int64"/>
+      <field name="firstAccount" id="6" type="int32"/>
+      <field name="secondAccount" id="7" type="int32"/>
+      <field name="instrument" id="8" type="int32"/>
+      <data name="bytes" id="9" type="Bytes"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="HistoryExpired" id="7">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="startIndex" id="2" type="int64"/>
+    <field name="runningHash" id="3" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

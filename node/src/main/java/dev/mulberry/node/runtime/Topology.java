@@ -50,6 +50,12 @@ public final class Topology {
         return replicaCount;
     }
 
+    /** Returns the ids of a site's Raft groups: the shards, and then the control group. */
+    public int[] getGroups() {
+        return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(CONTROL_GROUP))
+                .toArray();
+    }
+
     /** Returns the nodes of all sites in ascending order. */
     public List<Integer> getNodeIds() {
         return nodeIds;

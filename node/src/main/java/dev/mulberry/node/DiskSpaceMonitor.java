@@ -1,0 +1,48 @@
+package dev.mulberry.node;
+
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopService;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.storage.FileSystem;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/** Marks the node's disk as nearly full while there is still room to log cancels and to take snapshots. */
+final class DiskSpaceMonitor implements LoopService {
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int RESERVED_BYTES = 1 << 30;
+
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final FileSystem fileSystem;
+    private long nextCheckNanos;
+
+    DiskSpaceMonitor(NodeContext node, LoopContext loop, FileSystem fileSystem) {
+        this.node = node;
+        this.loop = loop;
+        this.fileSystem = fileSystem;
+    }
+
+    @Override
+    public int getSchemaId() {
+        return MessageHeaders.NO_SCHEMA;
+    }
+
+    @Override
+    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {}
+
+    @Override
+    public long poll() {
+        if (loop.getTimeSource().getMonotonicNanos() >= nextCheckNanos) {
+            nextCheckNanos = NO_DEADLINE;
+            loop.getBackgroundExecutor().submit(fileSystem::getUsableBytes, this::onUsableBytes);
+        }
+        return nextCheckNanos;
+    }
+
+    private void onUsableBytes(long usableBytes) {
+        node.setDiskNearlyFull(usableBytes < node.getSettings().scaleSize(RESERVED_BYTES, 1));
+        nextCheckNanos = loop.getTimeSource().getMonotonicNanos() + CHECK_INTERVAL_NANOS;
+    }
+}

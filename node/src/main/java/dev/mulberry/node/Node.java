@@ -1,0 +1,109 @@
+package dev.mulberry.node;
+
+import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.gateway.ClientAcceptor;
+import dev.mulberry.node.replica.ReplicaHost;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.replica.ReplicaStatusTable;
+import dev.mulberry.node.replica.ReplicaStorage;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardLoop;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The logic of one node: its loops and its write-ahead log, which a {@link NodeRuntime} drives. Construction reads the
+ * data directory and blocks. Afterwards each loop belongs to its own thread, and this class's methods are thread-safe.
+ */
+public final class Node {
+    private final NodeRuntime runtime;
+    private final NodeContext context;
+    private final ReplicaStatusTable statuses = new ReplicaStatusTable();
+    private final Map<Integer, Loop> loopsByAddress = new TreeMap<>();
+    private final List<ClientAcceptor> gatewayLoops = new ArrayList<>();
+    private final ReplicaStorage storage;
+    private final WriteAheadLog writeAheadLog;
+
+    public Node(NodeConfig config, FileSystem fileSystem, NodeRuntime runtime) throws IOException {
+        this.runtime = runtime;
+        int nodeId = config.nodeId();
+        NodeSettings settings = config.settings();
+        LoopContext controlContext = runtime.getLoopContext(Address.ofControl(nodeId));
+        context = new NodeContext(
+                nodeId,
+                config.topology(),
+                settings,
+                new ClockGuard(controlContext.getTimeSource()),
+                ReferenceData.createInitial(config.topology().getSiteCount(), config.operatorSecretHash()));
+        storage = new ReplicaStorage(fileSystem);
+        for (int index = 0; index < settings.shardLoopCount(); index++) {
+            addShardLoop(runtime.getLoopContext(Address.ofShard(nodeId, index)));
+        }
+        writeAheadLog = storage.openLog(settings.logBytes());
+    }
+
+    /**
+     * Prepares an empty data directory for a new cluster or a replacement site. Without it, an empty directory means a
+     * lost disk, and the node waits to be rebuilt by its peers.
+     */
+    public static void bootstrap(FileSystem fileSystem, int nodeId, Topology topology, NodeSettings settings)
+            throws IOException {
+        ReplicaStorage.bootstrap(fileSystem, nodeId, topology, settings.logBytes());
+    }
+
+    /** Returns the loop that was given the context of {@code address}. */
+    public Loop getLoop(int address) {
+        return Objects.requireNonNull(
+                loopsByAddress.get(address), () -> "no loop at " + Address.formatAddress(address));
+    }
+
+    public ClientAcceptor getGatewayLoop(int index) {
+        return gatewayLoops.get(index);
+    }
+
+    public WriteAheadLog getWriteAheadLog() {
+        return writeAheadLog;
+    }
+
+    public NodeContext getContext() {
+        return context;
+    }
+
+    public ReplicaStatusTable getReplicaStatuses() {
+        return statuses;
+    }
+
+    /** Returns whether every replica here has caught up, and every one that leads takes orders. */
+    public boolean isReady() {
+        List<ReplicaStatus> replicas = statuses.getStatuses();
+        return replicas.size() >= context.getTopology().getShardCount()
+                && context.getClockGuard().hasReference()
+                && replicas.stream()
+                        .filter(ReplicaStatus::member)
+                        .allMatch(replica -> replica.isCaughtUp() && !replica.awaitingRollbackCheck());
+    }
+
+    private void addShardLoop(LoopContext loop) throws IOException {
+        ReplicaHost host = new ReplicaHost(context, loop, storage, statuses);
+        loopsByAddress.put(loop.getAddress(), new ShardLoop(context, loop, host, this::createShardServices));
+    }
+
+    private List<ShardService> createShardServices(Shard shard) {
+        List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
+        return services;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.storage.wal.WalAppender;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the checkpoints of one loop's replicas, so that the write-ahead log can reuse its segments.
+ *
+ * <p>A checkpoint writes the group's Raft state and unapplied entries again, syncs the history, and writes a snapshot,
+ * in that order. Only then are the group's earlier records released. All groups fall due at the same moment, because
+ * they share the log; they are taken one at a time and spaced out, so that their syncs do not delay commits.
+ */
+final class Checkpointer {
+    private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A round of checkpoints is spread over this fraction of the log. */
+    private static final int ROUND_DIVISOR = 4;
+
+    /** A checkpoint whose records, which end at {@code endPosition}, are not yet durable. */
+    private record PendingCheckpoint(long endPosition, Runnable saveSnapshot) {}
+
+    private final WriteAheadLog log;
+    private final WalAppender appender;
+    private final List<Replica> replicas;
+    private final long spacingBytes;
+    private final SequencedSet<Replica> requested = new LinkedHashSet<>();
+    private @Nullable PendingCheckpoint pending;
+    private @Nullable Replica running;
+    private long nextStartNanos;
+    private long nextStartPosition;
+
+    Checkpointer(WriteAheadLog log, WalAppender appender, List<Replica> replicas, long logBytes) {
+        this.log = log;
+        this.appender = appender;
+        this.replicas = replicas;
+        this.spacingBytes = logBytes / ROUND_DIVISOR / Topology.MAX_SHARD_COUNT;
+    }
+
+    /** Schedules a checkpoint that a peer waits for, ahead of those that are merely due. */
+    void requestCheckpoint(Replica replica) {
+        if (!replica.equals(running)) {
+            requested.add(replica);
+        }
+    }
+
+    void poll(long nowNanos) {
+        if (running == null) {
+            running = selectReplica(nowNanos);
+            if (running != null) {
+                pending = startCheckpoint(running);
+            }
+        }
+        if (pending != null && appender.getDurablePosition() >= pending.endPosition()) {
+            pending.saveSnapshot().run();
+            pending = null;
+        }
+    }
+
+    private @Nullable Replica selectReplica(long nowNanos) {
+        if (!requested.isEmpty()) {
+            return requested.removeFirst();
+        }
+        if (nowNanos < nextStartNanos && appender.getAppendedPosition() < nextStartPosition) {
+            return null;
+        }
+        nextStartNanos = nowNanos + MAX_SPACING_NANOS;
+        nextStartPosition = appender.getAppendedPosition() + spacingBytes;
+        return replicas.stream()
+                .filter(replica -> log.isCheckpointDue(replica.getGroup()))
+                .max(Comparator.comparingInt(replica -> log.getPinnedSegmentCount(replica.getGroup())))
+                .orElse(null);
+    }
+
+    private PendingCheckpoint startCheckpoint(Replica replica) {
+        long startPosition = appender.getAppendedPosition();
+        Runnable saveSnapshot = replica.captureCheckpoint(() -> {
+            log.release(replica.getGroup(), startPosition);
+            running = null;
+        });
+        return new PendingCheckpoint(appender.getAppendedPosition(), saveSnapshot);
+    }
+}

@@ -1,0 +1,367 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.replica.TransferMessage.HistoryData;
+import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.SnapshotData;
+import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
+import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
+import dev.mulberry.node.replica.codec.MessageHeaderEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.runtime.Transport;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.raft.RaftHost;
+import dev.mulberry.raft.RaftSettings;
+import dev.mulberry.raft.SnapshotMetadata;
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.ShardHistory;
+import dev.mulberry.storage.wal.WalAppender;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group's replica on this node: its Raft state, its state machine, its snapshot and its history. Every node has a
+ * replica of every group, which stays empty and idle until it is made a member. Confined to its host's loop.
+ */
+public final class Replica {
+    static final long TRANSFER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+    private final ReplicaHost host;
+    private final int indexInHost;
+    private final int group;
+    private final NodeContext node;
+    private final Transport transport;
+    private final int address;
+    private final ReplicatedStateMachine stateMachine;
+    private final SnapshotFile snapshotFile;
+    private final ReplicaHistory history;
+    private final TransferServer transferServer;
+    private final RaftGroup raftGroup;
+    private @Nullable SnapshotFetcher fetcher;
+    private boolean leader;
+    private boolean raftServing;
+    private boolean fitToLead = true;
+    private boolean checkpointing;
+    private boolean pollingStateMachine;
+    private boolean proposedSincePoll;
+    private long appliedBytes;
+
+    Replica(ReplicaHost host, int indexInHost, int group, ReplicatedStateMachine stateMachine) throws IOException {
+        LoopContext loop = host.getLoopContext();
+        this.host = host;
+        this.indexInHost = indexInHost;
+        this.group = group;
+        this.node = host.getNodeContext();
+        this.transport = loop.getTransport();
+        this.address = getAddressOn(node.getNodeId());
+        this.stateMachine = stateMachine;
+        this.snapshotFile =
+                new SnapshotFile(group, host.getStorage().getSnapshots(), loop.getSnapshotExecutor(), stateMachine);
+
+        SnapshotMetadata metadata = loadSnapshot();
+        List<LogPosition> positions = stateMachine.getHistoryPositions();
+        // A damaged snapshot says nothing about where the history ends, so all of the history that is intact is kept.
+        this.history = new ReplicaHistory(
+                this,
+                host,
+                metadata == null
+                        ? Collections.nCopies(positions.size(), new LogPosition(Long.MAX_VALUE, 0))
+                        : positions);
+        history.requirePositions(positions);
+        this.transferServer = new TransferServer(this, host, snapshotFile, history);
+        this.raftGroup = new RaftGroup(
+                node.getNodeId(),
+                RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale()),
+                new RaftCallbacks(),
+                loop.getRandom(),
+                Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
+        if (metadata == null) {
+            raftGroup.markLogDamaged();
+        }
+    }
+
+    /** Returns whether this replica leads, has applied every entry of earlier terms, and holds its whole history. */
+    public boolean isLeader() {
+        return leader;
+    }
+
+    /** Proposes an entry, or returns false if this replica does not lead. Entries apply in order unless it stops leading. */
+    public boolean propose(DirectBuffer entry, int offset, int length) {
+        proposedSincePoll = true;
+        if (!pollingStateMachine) {
+            requestPoll();
+        }
+        return leader && raftGroup.propose(entry, offset, length);
+    }
+
+    /** Returns the Raft group. Call {@link #requestPoll} after changing its leader or members. */
+    public RaftGroup getRaftGroup() {
+        return raftGroup;
+    }
+
+    /** Returns the history, which on a follower may be behind or ahead of the state machine. A repair replaces it. */
+    public ShardHistory getHistory() {
+        return history.getFiles();
+    }
+
+    /** Stores an event that the state machine has just produced. */
+    public void appendEvent(int origin, HistoryEvent event) {
+        history.appendAppliedEvent(origin, event);
+    }
+
+    /** Sends a message from this replica's address, and returns false if it was dropped. */
+    public boolean send(int destination, DirectBuffer buffer, int offset, int length) {
+        return transport.send(address, destination, buffer, offset, length);
+    }
+
+    public void requestPoll() {
+        host.requestPoll(indexInHost);
+    }
+
+    int getGroup() {
+        return group;
+    }
+
+    boolean isFetchingSnapshot() {
+        return fetcher != null;
+    }
+
+    /** Returns the other members, the leader first because it has the newest events. */
+    List<Integer> getPeerIds() {
+        return Stream.concat(Stream.of(raftGroup.getLeaderId()), raftGroup.getConfiguration().getMembers().stream())
+                .filter(nodeId -> nodeId != RaftGroup.NO_NODE && nodeId != node.getNodeId())
+                .distinct()
+                .toList();
+    }
+
+    void onLogReplayed() {
+        if (raftGroup.getAppliedIndex() < snapshotFile.getDurableIndex()) {
+            // The log records a removal, and the node stopped before it had deleted the files.
+            discardState();
+        }
+    }
+
+    void onMessage(int senderId, DirectBuffer buffer, int offset, int length, long nowNanos) {
+        requestPoll();
+        if (MessageHeaders.getSchemaId(buffer, offset, length) == RaftGroup.SCHEMA_ID) {
+            if (!raftGroup.onMessage(senderId, buffer, offset, length, nowNanos)) {
+                incrementCounter("malformed_messages");
+            }
+            return;
+        }
+        TransferMessage message = TransferCodec.decode(buffer, offset, length);
+        if (message == null) {
+            incrementCounter("malformed_messages");
+            return;
+        }
+        switch (message) {
+            case SnapshotRequest request -> transferServer.onSnapshotRequest(senderId, request);
+            case HistoryRequest request -> transferServer.onHistoryRequest(senderId, request);
+            case HistoryData data -> history.onData(data);
+            case HistoryExpired expired -> history.onExpired(expired);
+            case SnapshotOffer _, SnapshotData _ -> {
+                if (fetcher != null) {
+                    fetcher.onMessage(senderId, message, nowNanos);
+                }
+            }
+        }
+    }
+
+    long poll(long nowNanos) {
+        long raftDeadlineNanos = raftGroup.poll(nowNanos);
+        long deadlineNanos = history.poll(nowNanos);
+        if (fetcher != null) {
+            deadlineNanos = Math.min(deadlineNanos, pollFetcher(fetcher, nowNanos));
+        }
+        // A leader that has repaired its history resumes only when none of its earlier proposals is left to apply.
+        if (leader || (raftServing && raftGroup.getUnappliedBytes() == 0)) {
+            updateLeadership();
+        }
+        pollingStateMachine = true;
+        deadlineNanos = Math.min(deadlineNanos, stateMachine.poll(nowNanos));
+        pollingStateMachine = false;
+        if (proposedSincePoll) {
+            proposedSincePoll = false;
+            long previousAppliedBytes = appliedBytes;
+            raftDeadlineNanos = raftGroup.poll(nowNanos);
+            if (appliedBytes != previousAppliedBytes) {
+                requestPoll();
+            }
+        }
+        return Math.min(deadlineNanos, raftDeadlineNanos);
+    }
+
+    void setNodeHealthy(boolean nodeHealthy) {
+        boolean fit = nodeHealthy && history.isComplete() && !getHistory().isBacklogged();
+        if (fit != fitToLead) {
+            fitToLead = fit;
+            raftGroup.setPreferNotToLead(!fit);
+            requestPoll();
+        }
+    }
+
+    /** Publishes the status on this node and, if this replica leads, announces that to the whole site. */
+    void publishStatus() {
+        host.getStatuses()
+                .publishStatus(new ReplicaStatus(
+                        group,
+                        raftGroup.getStatus(),
+                        raftGroup.isMember(),
+                        leader,
+                        leader && stateMachine.isAwaitingRollbackCheck(),
+                        history.isComplete(),
+                        snapshotFile.getDurableIndex(),
+                        appliedBytes));
+        if (leader) {
+            MutableDirectBuffer buffer = host.getSendBuffer();
+            int length = new LeaderAnnouncementEncoder()
+                    .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+                    .group(group)
+                    .term(raftGroup.getTerm())
+                    .limit();
+            for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
+                send(Address.ofGateway(nodeId, Address.ALL), buffer, 0, length);
+                send(Address.ofControl(nodeId), buffer, 0, length);
+            }
+        }
+    }
+
+    /** Starts a checkpoint, and returns the step that syncs the history and then saves the snapshot. */
+    Runnable captureCheckpoint(Runnable onDurable) {
+        checkpointing = true;
+        SnapshotMetadata metadata =
+                Objects.requireNonNull(raftGroup.checkpoint(), "a checkpoint's records are never refused");
+        checkpointing = false;
+        requestPoll();
+        incrementCounter("checkpoints");
+        Runnable saveSnapshot = snapshotFile.capture(metadata, onDurable);
+        return () -> history.sync(saveSnapshot);
+    }
+
+    void installSnapshot(SnapshotImage image) {
+        if (raftGroup.installSnapshot(image.metadata())) {
+            image.installState().run();
+            incrementCounter("snapshots_installed");
+        }
+    }
+
+    void sendTransferMessage(int nodeId, TransferMessage message) {
+        MutableDirectBuffer buffer = host.getSendBuffer();
+        send(Address.toBulk(getAddressOn(nodeId)), buffer, 0, TransferCodec.encode(message, buffer));
+    }
+
+    void incrementCounter(String name) {
+        node.getCounters().getCounter(name).increment();
+    }
+
+    private int getAddressOn(int nodeId) {
+        return group == Topology.CONTROL_GROUP ? Address.ofControl(nodeId) : Address.ofShard(nodeId, group);
+    }
+
+    /** Loads the snapshot, if there is one, into the state machine. Returns null if it is damaged. */
+    private @Nullable SnapshotMetadata loadSnapshot() throws IOException {
+        try {
+            SnapshotImage image = snapshotFile.load();
+            if (image == null) {
+                return SnapshotMetadata.EMPTY;
+            }
+            image.installState().run();
+            return image.metadata();
+        } catch (CorruptDataException error) {
+            LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());
+            incrementCounter("snapshots_damaged");
+            return null;
+        }
+    }
+
+    private long pollFetcher(SnapshotFetcher activeFetcher, long nowNanos) {
+        long deadlineNanos = activeFetcher.poll(nowNanos);
+        if (activeFetcher.isFinished()) {
+            fetcher = null;
+            history.requirePositions(stateMachine.getHistoryPositions());
+        }
+        return deadlineNanos;
+    }
+
+    private void updateLeadership() {
+        boolean serving = raftServing && history.isComplete();
+        if (serving != leader) {
+            leader = serving;
+            incrementCounter(serving ? "leaderships_gained" : "leaderships_lost");
+            stateMachine.onLeadershipChanged(serving);
+            publishStatus();
+            requestPoll();
+        }
+    }
+
+    private void discardState() {
+        if (fetcher != null) {
+            fetcher.cancel();
+        }
+        stateMachine.resetState();
+        snapshotFile.delete();
+        history.delete();
+        incrementCounter("replicas_removed");
+    }
+
+    private final class RaftCallbacks implements RaftHost {
+        @Override
+        public void send(int nodeId, DirectBuffer message, int offset, int length) {
+            Replica.this.send(getAddressOn(nodeId), message, offset, length);
+        }
+
+        @Override
+        public long persist(DirectBuffer record, int offset, int length) {
+            WalAppender appender = host.getAppender();
+            // Only a checkpoint frees a full log, so its records are always taken.
+            boolean accepted = checkpointing
+                    || (appender.getFreeBytes() > 0 && !getHistory().isBacklogged());
+            return accepted ? appender.append(group, record, offset, length) : NOT_PERSISTED;
+        }
+
+        @Override
+        public void apply(long index, DirectBuffer command, int offset, int length) {
+            appliedBytes += length;
+            stateMachine.apply(command, offset, length);
+        }
+
+        @Override
+        public void onLeadershipChanged(boolean servingLeader) {
+            raftServing = servingLeader;
+            updateLeadership();
+        }
+
+        @Override
+        public void onSnapshotRequired(int leaderId) {
+            if (fetcher == null && host.hasTransferCapacity()) {
+                fetcher = new SnapshotFetcher(Replica.this, snapshotFile, history);
+            }
+            if (fetcher != null) {
+                fetcher.onSnapshotRequired(leaderId, host.getNowNanos());
+            }
+        }
+
+        @Override
+        public void onRemoved() {
+            discardState();
+        }
+    }
+}

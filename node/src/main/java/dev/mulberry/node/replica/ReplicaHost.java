@@ -1,0 +1,205 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.raft.RaftSettings;
+import dev.mulberry.storage.wal.WalAppender;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the replicas of one loop. They share one appender to the write-ahead log, so that a poll costs one wake-up of the
+ * log writer however many groups had work. A replica is polled only when it has input or a deadline.
+ */
+public final class ReplicaHost implements Loop {
+    private static final long MAINTENANCE_INTERVAL_NANOS = RaftSettings.DEFAULTS.heartbeatIntervalNanos();
+
+    /** Each maintenance tick publishes the status of one replica in this many, which keeps the step short. */
+    private static final int STATUS_TICK_COUNT = 5;
+
+    private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_TRANSFER_COUNT = 4;
+
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final ReplicaStorage storage;
+    private final ReplicaStatusTable statuses;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final @Nullable Replica[] replicasByGroup = new Replica[Topology.CONTROL_GROUP + 1];
+
+    /** Indexed like {@link #replicas}, and flat so that a poll does not touch idle replicas. */
+    private final long[] deadlinesNanos = new long[Topology.CONTROL_GROUP + 1];
+
+    private final boolean[] awaitsDurability = new boolean[Topology.CONTROL_GROUP + 1];
+    private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
+    private @Nullable WalAppender appender;
+    private @Nullable Checkpointer checkpointer;
+    private long durablePosition;
+    private long diskProgressNanos;
+    private long nextMaintenanceNanos;
+    private int statusPhase;
+
+    public ReplicaHost(NodeContext node, LoopContext loop, ReplicaStorage storage, ReplicaStatusTable statuses) {
+        this.node = node;
+        this.loop = loop;
+        this.storage = storage;
+        this.statuses = statuses;
+        storage.registerHost(this);
+    }
+
+    /** Returns whether messages of {@code schemaId} belong to {@link #onMessage}. */
+    public static boolean isReplicaSchema(int schemaId) {
+        return schemaId == RaftGroup.SCHEMA_ID || schemaId == MessageHeaderDecoder.SCHEMA_ID;
+    }
+
+    /** Loads the snapshot of {@code group} into {@code stateMachine}. Blocks, and is called only at start. */
+    public Replica openReplica(int group, ReplicatedStateMachine stateMachine) throws IOException {
+        Replica replica = new Replica(this, replicas.size(), group, stateMachine);
+        replicas.add(replica);
+        replicasByGroup[group] = replica;
+        storage.registerGroup(group, replica.getRaftGroup());
+        return replica;
+    }
+
+    @Override
+    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        int group = Address.getRole(destination) == LoopRole.CONTROL
+                ? Topology.CONTROL_GROUP
+                : Address.getIndex(destination);
+        Replica replica = group < replicasByGroup.length ? replicasByGroup[group] : null;
+        if (replica != null && Address.getSite(source) == node.getSite()) {
+            replica.onMessage(Address.getNodeId(source), buffer, offset, length, getNowNanos());
+        }
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+        for (Replica replica : replicas) {
+            replica.getRaftGroup().onPeerDisconnected(nodeId, getNowNanos());
+            replica.requestPoll();
+        }
+    }
+
+    @Override
+    public long poll() {
+        long nowNanos = getNowNanos();
+        deliverDurability(nowNanos);
+        if (nowNanos >= nextMaintenanceNanos) {
+            runMaintenance(nowNanos);
+        }
+        getCheckpointer().poll(nowNanos);
+        long deadlineNanos = nextMaintenanceNanos;
+        for (int index = 0; index < replicas.size(); index++) {
+            if (deadlinesNanos[index] <= nowNanos) {
+                pollReplica(index, nowNanos);
+            }
+            deadlineNanos = Math.min(deadlineNanos, deadlinesNanos[index]);
+        }
+        getAppender().flush();
+        return deadlineNanos;
+    }
+
+    void attachLog(WriteAheadLog log) {
+        appender = log.createAppender(loop::wake);
+        checkpointer =
+                new Checkpointer(log, appender, replicas, node.getSettings().logBytes());
+        replicas.forEach(Replica::onLogReplayed);
+    }
+
+    void requestPoll(int replicaIndex) {
+        deadlinesNanos[replicaIndex] = 0;
+    }
+
+    /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
+    boolean hasTransferCapacity() {
+        return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
+    }
+
+    NodeContext getNodeContext() {
+        return node;
+    }
+
+    LoopContext getLoopContext() {
+        return loop;
+    }
+
+    ReplicaStorage getStorage() {
+        return storage;
+    }
+
+    ReplicaStatusTable getStatuses() {
+        return statuses;
+    }
+
+    MutableDirectBuffer getSendBuffer() {
+        return sendBuffer;
+    }
+
+    WalAppender getAppender() {
+        return Objects.requireNonNull(appender, "the write-ahead log is not open");
+    }
+
+    Checkpointer getCheckpointer() {
+        return Objects.requireNonNull(checkpointer, "the write-ahead log is not open");
+    }
+
+    long getNowNanos() {
+        return loop.getTimeSource().getMonotonicNanos();
+    }
+
+    private void pollReplica(int index, long nowNanos) {
+        Replica replica = replicas.get(index);
+        deadlinesNanos[index] = NO_DEADLINE;
+        long deadlineNanos = replica.poll(nowNanos);
+        // The poll itself may have requested another.
+        deadlinesNanos[index] = Math.min(deadlinesNanos[index], deadlineNanos);
+        awaitsDurability[index] = replica.getRaftGroup().hasPendingWrites();
+    }
+
+    private void deliverDurability(long nowNanos) {
+        long position = getAppender().getDurablePosition();
+        if (position != durablePosition || position == getAppender().getAppendedPosition()) {
+            diskProgressNanos = nowNanos;
+        }
+        if (position == durablePosition) {
+            return;
+        }
+        durablePosition = position;
+        for (int index = 0; index < replicas.size(); index++) {
+            // A replica with input may have persisted a vote since its last poll.
+            if (awaitsDurability[index] || deadlinesNanos[index] == 0) {
+                replicas.get(index).getRaftGroup().onDurable(position);
+                requestPoll(index);
+            }
+        }
+    }
+
+    private void runMaintenance(long nowNanos) {
+        nextMaintenanceNanos = (nowNanos / MAINTENANCE_INTERVAL_NANOS + 1) * MAINTENANCE_INTERVAL_NANOS;
+        boolean nodeHealthy = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS
+                && !node.isDraining()
+                && !node.isDiskNearlyFull()
+                && node.getClockGuard().mayStamp();
+        statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
+        for (int index = 0; index < replicas.size(); index++) {
+            replicas.get(index).setNodeHealthy(nodeHealthy);
+            if (index % STATUS_TICK_COUNT == statusPhase) {
+                replicas.get(index).publishStatus();
+            }
+        }
+    }
+}

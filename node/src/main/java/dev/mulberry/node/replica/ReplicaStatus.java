@@ -1,0 +1,31 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.raft.RaftStatus;
+
+/**
+ * An immutable view of one replica, for operators and placement.
+ *
+ * @param leader whether it serves as the group's leader
+ * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered
+ * @param historyComplete false while it fetches missing or damaged history from its peers
+ * @param snapshotIndex the log index of its newest durable snapshot
+ * @param appliedBytes the size of the entries that it has applied since the node started, a measure of load
+ */
+public record ReplicaStatus(
+        int group,
+        RaftStatus raft,
+        boolean member,
+        boolean leader,
+        boolean awaitingRollbackCheck,
+        boolean historyComplete,
+        long snapshotIndex,
+        long appliedBytes) {
+    private static final long MAX_READY_LAG_ENTRIES = 1000;
+
+    /** Returns whether this member has recovered and caught up, so that another may be stopped. */
+    public boolean isCaughtUp() {
+        return raft.waitReason() == RaftStatus.WaitReason.NONE
+                && historyComplete
+                && raft.commitIndex() - raft.appliedIndex() <= MAX_READY_LAG_ENTRIES;
+    }
+}

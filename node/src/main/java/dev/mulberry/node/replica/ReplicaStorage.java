@@ -1,0 +1,91 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.snapshot.SnapshotStore;
+import dev.mulberry.storage.wal.RecordHandler;
+import dev.mulberry.storage.wal.WalAppender;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The data directory that all replicas of a node share. A node starts in two steps: every replica loads its snapshot
+ * and registers here, and then {@link #openLog} replays the one write-ahead log into all of them.
+ */
+public final class ReplicaStorage {
+    private final FileSystem fileSystem;
+    private final SnapshotStore snapshots;
+    private final List<ReplicaHost> hosts = new ArrayList<>();
+    private final Map<Integer, RaftGroup> raftGroups = new TreeMap<>();
+
+    public ReplicaStorage(FileSystem fileSystem) {
+        this.fileSystem = fileSystem;
+        this.snapshots = new SnapshotStore(fileSystem);
+    }
+
+    /** Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it. */
+    public static void bootstrap(FileSystem fileSystem, int nodeId, Topology topology, long logBytes)
+            throws IOException {
+        RecordHandler rejectRecord = (group, _, _, _) -> {
+            throw new IllegalStateException("cannot bootstrap node " + NodeId.formatName(nodeId)
+                    + ": its data directory already holds records of group " + group);
+        };
+        try (WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, rejectRecord)) {
+            WalAppender appender = log.createAppender(() -> {});
+            for (int group : topology.getGroups()) {
+                int[] voters = topology.getInitialVoters(NodeId.getSite(nodeId), group);
+                if (Arrays.stream(voters).anyMatch(voter -> voter == nodeId)) {
+                    byte[] record = RaftGroup.createBootstrapRecord(voters);
+                    appender.append(group, new UnsafeBuffer(record), 0, record.length);
+                }
+            }
+            while (log.writeBatch()) {
+                log.syncBatch();
+            }
+        }
+    }
+
+    /** Replays the write-ahead log into the registered replicas and attaches their hosts to it. Blocks. */
+    public WriteAheadLog openLog(long logBytes) throws IOException {
+        WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, this::replayRecord);
+        if (log.wasDamaged()) {
+            raftGroups.values().forEach(RaftGroup::markLogDamaged);
+        }
+        hosts.forEach(host -> host.attachLog(log));
+        return log;
+    }
+
+    FileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    SnapshotStore getSnapshots() {
+        return snapshots;
+    }
+
+    void registerHost(ReplicaHost host) {
+        hosts.add(host);
+    }
+
+    void registerGroup(int group, RaftGroup raftGroup) {
+        raftGroups.put(group, raftGroup);
+    }
+
+    private void replayRecord(int group, DirectBuffer buffer, int offset, int length) {
+        RaftGroup raftGroup = raftGroups.get(group);
+        if (raftGroup == null) {
+            throw new IllegalStateException("the write-ahead log holds shard " + group
+                    + ", which the configuration lacks; the shard count is fixed when the cluster is created");
+        }
+        raftGroup.replayRecord(buffer, offset, length);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.storage.history.LogPosition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** What a {@link Replica} keeps identical on the members of its group. Called on the replica's loop unless noted. */
+public interface ReplicatedStateMachine {
+    /** An immutable capture of the state. */
+    interface Snapshot {
+        /** Called once, on a background thread. */
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    /** Applies one committed entry. */
+    void apply(DirectBuffer entry, int offset, int length);
+
+    /** Captures the current state in a time that does not grow noticeably with its size. */
+    Snapshot captureSnapshot();
+
+    /**
+     * Reads a snapshot on a background thread, without touching the live state.
+     *
+     * @return the step, run on the loop, that replaces the live state with the one read
+     */
+    Runnable readSnapshot(InputStream input) throws IOException;
+
+    /** Returns to the empty state, because the replica was removed from its group. */
+    void resetState();
+
+    /** Returns the end of each origin log that the applied entries have produced, or none if it keeps no history. */
+    default List<LogPosition> getHistoryPositions() {
+        return List.of();
+    }
+
+    /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back. */
+    default boolean isAwaitingRollbackCheck() {
+        return false;
+    }
+
+    /** Reports a change of {@link Replica#isLeader}. */
+    void onLeadershipChanged(boolean leader);
+
+    /** Runs after committed entries were applied, may call {@link Replica#propose}, and returns the next deadline. */
+    long poll(long nowNanos);
+}

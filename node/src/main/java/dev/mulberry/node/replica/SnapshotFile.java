@@ -1,0 +1,112 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.raft.SnapshotMetadata;
+import dev.mulberry.storage.BackgroundExecutor;
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.snapshot.SnapshotChunk;
+import dev.mulberry.storage.snapshot.SnapshotStore;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's snapshot on disk. A local checkpoint, a transfer and a removal can overlap; this class orders their writes,
+ * so that the file never goes back to an older state. Callbacks run on the loop.
+ */
+final class SnapshotFile {
+    private final int group;
+    private final SnapshotStore store;
+    private final BackgroundExecutor executor;
+    private final ReplicatedStateMachine stateMachine;
+    private long submittedIndex;
+    private long durableIndex;
+    private int deletionCount;
+
+    SnapshotFile(int group, SnapshotStore store, BackgroundExecutor executor, ReplicatedStateMachine stateMachine) {
+        this.group = group;
+        this.store = store;
+        this.executor = executor;
+        this.stateMachine = stateMachine;
+    }
+
+    /** Reads the snapshot at start, or returns null if there is none. Blocks. */
+    @Nullable
+    SnapshotImage load() throws IOException {
+        SnapshotImage image = store.read(group, input -> SnapshotImage.readFrom(input, stateMachine));
+        durableIndex = image == null ? 0 : image.metadata().index();
+        submittedIndex = durableIndex;
+        return image;
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
+    }
+
+    /** Captures the state now, and returns the step that saves it unless it has become obsolete by then. */
+    Runnable capture(SnapshotMetadata metadata, Runnable onDurable) {
+        SnapshotStore.ContentWriter writer = SnapshotImage.capture(metadata, stateMachine);
+        int deletionCountAtCapture = deletionCount;
+        return () -> replaceFile(
+                deletionCount == deletionCountAtCapture ? metadata.index() : 0,
+                () -> store.write(group, writer),
+                onDurable);
+    }
+
+    /** Reads a chunk for a peer. {@code callback} is not called if the file is missing or damaged. */
+    void readChunk(long fileOffset, int maxLength, Consumer<SnapshotChunk> callback) {
+        executor.submit(
+                () -> catchDamage(() -> store.readChunk(group, fileOffset, maxLength)),
+                chunk -> chunk.ifPresentOrElse(callback, this::invalidate));
+    }
+
+    void writeIncomingChunk(SnapshotChunk chunk, Runnable callback) {
+        executor.execute(() -> store.writeIncomingChunk(group, chunk.offset(), chunk.bytes()), callback);
+    }
+
+    /** Reads the snapshot that was received, which is empty if it is damaged. */
+    void readIncoming(Consumer<Optional<SnapshotImage>> callback) {
+        executor.submit(
+                () -> catchDamage(
+                        () -> store.readIncoming(group, input -> SnapshotImage.readFrom(input, stateMachine))),
+                callback);
+    }
+
+    void commitIncoming(long index, Runnable onDurable) {
+        replaceFile(index, () -> store.commitIncoming(group), onDurable);
+    }
+
+    /** Stops trusting the file, which may be damaged, so that the next checkpoint writes it even at the same index. */
+    void invalidate() {
+        if (submittedIndex == durableIndex && durableIndex > 0) {
+            submittedIndex = --durableIndex;
+        }
+    }
+
+    void delete() {
+        deletionCount++;
+        submittedIndex = 0;
+        executor.execute(() -> store.delete(group), () -> durableIndex = 0);
+    }
+
+    private void replaceFile(long index, BackgroundExecutor.Action write, Runnable onDurable) {
+        if (index <= submittedIndex) {
+            // Tasks run in order, so the newer file is durable when this empty task completes.
+            executor.execute(() -> {}, onDurable);
+            return;
+        }
+        submittedIndex = index;
+        executor.execute(write, () -> {
+            durableIndex = index;
+            onDurable.run();
+        });
+    }
+
+    private static <T> Optional<T> catchDamage(BackgroundExecutor.Task<@Nullable T> read) throws IOException {
+        try {
+            return Optional.ofNullable(read.run());
+        } catch (CorruptDataException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.raft.SnapshotMetadata;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.snapshot.SnapshotStore;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A snapshot that has been read and not yet installed, and the layout of a snapshot's contents.
+ *
+ * @param historyPositions the end of each origin log at the snapshot's index
+ * @param installState replaces the state machine's live state with the snapshot's
+ */
+record SnapshotImage(SnapshotMetadata metadata, List<LogPosition> historyPositions, Runnable installState) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Captures {@code stateMachine} now, and returns the writer that serializes the capture in the background. */
+    static SnapshotStore.ContentWriter capture(SnapshotMetadata metadata, ReplicatedStateMachine stateMachine) {
+        List<LogPosition> positions = stateMachine.getHistoryPositions();
+        ReplicatedStateMachine.Snapshot state = stateMachine.captureSnapshot();
+        return output -> {
+            DataOutputStream header = new DataOutputStream(output);
+            byte[] metadataBytes = metadata.toBytes();
+            header.writeShort(FORMAT_VERSION);
+            header.writeShort(metadataBytes.length);
+            header.write(metadataBytes);
+            header.writeByte(positions.size());
+            for (LogPosition position : positions) {
+                header.writeLong(position.index());
+                header.writeLong(position.runningHash());
+            }
+            state.writeTo(output);
+        };
+    }
+
+    static SnapshotImage readFrom(InputStream input, ReplicatedStateMachine stateMachine) throws IOException {
+        DataInputStream header = new DataInputStream(input);
+        int version = header.readUnsignedShort();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("snapshot has format version " + version + "; this release reads " + FORMAT_VERSION);
+        }
+        SnapshotMetadata metadata = SnapshotMetadata.fromBytes(header.readNBytes(header.readUnsignedShort()));
+        List<LogPosition> positions = new ArrayList<>();
+        for (int remaining = header.readUnsignedByte(); remaining > 0; remaining--) {
+            positions.add(new LogPosition(header.readLong(), header.readLong()));
+        }
+        return new SnapshotImage(metadata, positions, stateMachine.readSnapshot(input));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.replica.TransferMessage.HistoryData;
+import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.SnapshotData;
+import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
+import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.node.replica.codec.HistoryDataDecoder;
+import dev.mulberry.node.replica.codec.HistoryDataEncoder;
+import dev.mulberry.node.replica.codec.HistoryExpiredDecoder;
+import dev.mulberry.node.replica.codec.HistoryExpiredEncoder;
+import dev.mulberry.node.replica.codec.HistoryRequestDecoder;
+import dev.mulberry.node.replica.codec.HistoryRequestEncoder;
+import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
+import dev.mulberry.node.replica.codec.MessageHeaderEncoder;
+import dev.mulberry.node.replica.codec.SnapshotDataDecoder;
+import dev.mulberry.node.replica.codec.SnapshotDataEncoder;
+import dev.mulberry.node.replica.codec.SnapshotOfferDecoder;
+import dev.mulberry.node.replica.codec.SnapshotOfferEncoder;
+import dev.mulberry.node.replica.codec.SnapshotRequestDecoder;
+import dev.mulberry.node.replica.codec.SnapshotRequestEncoder;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.snapshot.SnapshotChunk;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes and decodes {@link TransferMessage}s. They are off the order path, so it allocates freely. */
+final class TransferCodec {
+    private TransferCodec() {}
+
+    /** Writes {@code message} at the start of {@code buffer} and returns its length. */
+    static int encode(TransferMessage message, MutableDirectBuffer buffer) {
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        return switch (message) {
+            case SnapshotRequest(long minIndex, long fileOffset) ->
+                new SnapshotRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .minIndex(minIndex)
+                        .fileOffset(fileOffset)
+                        .limit();
+            case SnapshotOffer(long minIndex) ->
+                new SnapshotOfferEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .minIndex(minIndex)
+                        .limit();
+            case SnapshotData(SnapshotChunk chunk) ->
+                new SnapshotDataEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .snapshotId(chunk.snapshotId())
+                        .totalBytes(chunk.totalBytes())
+                        .fileOffset(chunk.offset())
+                        .putBytes(chunk.bytes(), 0, chunk.bytes().length)
+                        .limit();
+            case HistoryRequest(int origin, long fromIndex) ->
+                new HistoryRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) origin)
+                        .fromIndex(fromIndex)
+                        .limit();
+            case HistoryData data ->
+                encodeHistory(data, new HistoryDataEncoder().wrapAndApplyHeader(buffer, 0, header));
+            case HistoryExpired(int origin, LogPosition start) ->
+                new HistoryExpiredEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) origin)
+                        .startIndex(start.index())
+                        .runningHash(start.runningHash())
+                        .limit();
+        };
+    }
+
+    /** Returns the message, or null if it is malformed. Its events are views of {@code buffer}. */
+    static @Nullable TransferMessage decode(DirectBuffer buffer, int offset, int length) {
+        try {
+            return decodeMessage(new UnsafeBuffer(buffer, offset, length));
+        } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    private static int encodeHistory(HistoryData data, HistoryDataEncoder encoder) {
+        HistoryDataEncoder.EventsEncoder events = encoder.origin((short) data.origin())
+                .firstIndex(data.events().getFirst().getIndex())
+                .eventsCount(data.events().size());
+        for (HistoryEvent event : data.events()) {
+            events.next()
+                    .runningHash(event.getRunningHash())
+                    .timestamp(event.getTimestamp())
+                    .firstAccount(event.getFirstAccount())
+                    .secondAccount(event.getSecondAccount())
+                    .instrument(event.getInstrument())
+                    .putBytes(event.getBuffer(), event.getOffset(), event.getLength());
+        }
+        return encoder.limit();
+    }
+
+    private static @Nullable TransferMessage decodeMessage(DirectBuffer message) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(message, 0);
+        return switch (header.templateId()) {
+            case SnapshotRequestDecoder.TEMPLATE_ID -> {
+                var decoder = new SnapshotRequestDecoder().wrapAndApplyHeader(message, 0, header);
+                yield decoder.fileOffset() < 0 ? null : new SnapshotRequest(decoder.minIndex(), decoder.fileOffset());
+            }
+            case SnapshotOfferDecoder.TEMPLATE_ID ->
+                new SnapshotOffer(new SnapshotOfferDecoder()
+                        .wrapAndApplyHeader(message, 0, header)
+                        .minIndex());
+            case SnapshotDataDecoder.TEMPLATE_ID ->
+                decodeSnapshot(new SnapshotDataDecoder().wrapAndApplyHeader(message, 0, header));
+            case HistoryRequestDecoder.TEMPLATE_ID -> {
+                var decoder = new HistoryRequestDecoder().wrapAndApplyHeader(message, 0, header);
+                yield decoder.fromIndex() < 1 ? null : new HistoryRequest(decoder.origin(), decoder.fromIndex());
+            }
+            case HistoryDataDecoder.TEMPLATE_ID ->
+                decodeHistory(new HistoryDataDecoder().wrapAndApplyHeader(message, 0, header));
+            case HistoryExpiredDecoder.TEMPLATE_ID -> {
+                var decoder = new HistoryExpiredDecoder().wrapAndApplyHeader(message, 0, header);
+                yield new HistoryExpired(
+                        decoder.origin(), new LogPosition(decoder.startIndex(), decoder.runningHash()));
+            }
+            default -> null;
+        };
+    }
+
+    private static SnapshotData decodeSnapshot(SnapshotDataDecoder decoder) {
+        DirectBuffer view = new UnsafeBuffer();
+        decoder.wrapBytes(view);
+        byte[] bytes = new byte[view.capacity()];
+        view.getBytes(0, bytes);
+        return new SnapshotData(
+                new SnapshotChunk(decoder.snapshotId(), decoder.totalBytes(), decoder.fileOffset(), bytes));
+    }
+
+    private static @Nullable HistoryData decodeHistory(HistoryDataDecoder decoder) {
+        List<HistoryEvent> events = new ArrayList<>();
+        for (HistoryDataDecoder.EventsDecoder event : decoder.events()) {
+            DirectBuffer bytes = new UnsafeBuffer();
+            event.wrapBytes(bytes);
+            events.add(new HistoryEvent()
+                    .setPosition(decoder.firstIndex() + events.size(), event.runningHash())
+                    .setTimestamp(event.timestamp())
+                    .setKeys(event.firstAccount(), event.secondAccount(), event.instrument())
+                    .setBytes(bytes, 0, bytes.capacity()));
+        }
+        return events.isEmpty() ? null : new HistoryData(decoder.origin(), events);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.snapshot.SnapshotChunk;
+import java.util.List;
+
+/**
+ * A message of state transfer. The replica that lacks state pulls it, one request at a time, so the peer that serves it
+ * keeps no state and a lost message costs only a retry.
+ */
+sealed interface TransferMessage {
+    /** Asks for part of a snapshot at or after {@code minIndex}. A {@code minIndex} of 0 asks for an offer. */
+    record SnapshotRequest(long minIndex, long fileOffset) implements TransferMessage {}
+
+    /** Names the index from which the leader's retained log continues. A snapshot there is being written. */
+    record SnapshotOffer(long minIndex) implements TransferMessage {}
+
+    record SnapshotData(SnapshotChunk chunk) implements TransferMessage {}
+
+    record HistoryRequest(int origin, long fromIndex) implements TransferMessage {}
+
+    /** At least one event, with consecutive indexes. */
+    record HistoryData(int origin, List<HistoryEvent> events) implements TransferMessage {}
+
+    /** Says that retention has archived the events up to {@code start}. */
+    record HistoryExpired(int origin, LogPosition start) implements TransferMessage {}
+}

@@ -1,0 +1,27 @@
+package dev.mulberry.node.runtime;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.storage.BackgroundExecutor;
+import java.util.random.RandomGenerator;
+
+/** What the runtime provides to one {@link Loop}. Only {@link #wake} may be called from another thread. */
+public interface LoopContext {
+    /** Returns the {@link Address} of this loop: its node, its role and its number within the role. */
+    int getAddress();
+
+    /** Returns the node's clocks. Monotonic time is positive and shared by all loops of the node. */
+    TimeSource getTimeSource();
+
+    Transport getTransport();
+
+    /** Returns the executor for short blocking tasks, such as the read or write of one history block. */
+    BackgroundExecutor getBackgroundExecutor();
+
+    /** Returns the executor for tasks that can take seconds, which would delay the short ones. */
+    BackgroundExecutor getSnapshotExecutor();
+
+    RandomGenerator getRandom();
+
+    /** Makes the runtime call {@link Loop#poll} soon. */
+    void wake();
+}

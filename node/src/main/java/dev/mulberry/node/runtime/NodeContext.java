@@ -1,0 +1,79 @@
+package dev.mulberry.node.runtime;
+
+import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.node.control.ReferenceData;
+
+/** What all loops of one node share. Thread-safe. */
+public final class NodeContext {
+    private final int nodeId;
+    private final NodeSettings settings;
+    private final ClockGuard clockGuard;
+    private final Counters counters = new Counters();
+    private volatile Topology topology;
+    private volatile ReferenceData referenceData;
+    private volatile boolean diskNearlyFull;
+    private volatile boolean draining;
+
+    public NodeContext(
+            int nodeId, Topology topology, NodeSettings settings, ClockGuard clockGuard, ReferenceData referenceData) {
+        this.referenceData = referenceData;
+        this.nodeId = nodeId;
+        this.topology = topology;
+        this.settings = settings;
+        this.clockGuard = clockGuard;
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public int getSite() {
+        return NodeId.getSite(nodeId);
+    }
+
+    public NodeSettings getSettings() {
+        return settings;
+    }
+
+    public ClockGuard getClockGuard() {
+        return clockGuard;
+    }
+
+    public Counters getCounters() {
+        return counters;
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public void setTopology(Topology topology) {
+        this.topology = topology;
+    }
+
+    public ReferenceData getReferenceData() {
+        return referenceData;
+    }
+
+    public void setReferenceData(ReferenceData referenceData) {
+        this.referenceData = referenceData;
+    }
+
+    /** Returns whether the remaining disk space is reserved for cancels. */
+    public boolean isDiskNearlyFull() {
+        return diskNearlyFull;
+    }
+
+    public void setDiskNearlyFull(boolean diskNearlyFull) {
+        this.diskNearlyFull = diskNearlyFull;
+    }
+
+    /** Returns whether an operator has asked this node to hand over its leaderships. */
+    public boolean isDraining() {
+        return draining;
+    }
+
+    public void setDraining(boolean draining) {
+        this.draining = draining;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.mulberry.node.shard;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.storage.history.ShardHistory;
+import org.agrona.DirectBuffer;
+
+/** One replica of a shard, as its {@link ShardService}s see it. Confined to the shard's loop. */
+public interface Shard {
+    /** The largest command that {@link #propose} takes. */
+    int MAX_COMMAND_BYTES = 64 * 1024;
+
+    int getShardId();
+
+    NodeContext getNodeContext();
+
+    LoopContext getLoopContext();
+
+    /** Returns the committed state, for reading only. A state transfer replaces it, so do not keep the reference. */
+    ShardEngine getEngine();
+
+    /** Returns the events up to the engine's position. A state transfer replaces it, so do not keep the reference. */
+    ShardHistory getHistory();
+
+    /** Returns the Raft group, for its term, leader and configuration and for changes of leader or members. */
+    RaftGroup getRaftGroup();
+
+    /** Returns whether this replica leads and has applied every entry of earlier terms. */
+    boolean isLeader();
+
+    /**
+     * Adds an engine command, with its SBE header, to the entry that is proposed at the end of this poll. Only a leader
+     * may call it. Commands are applied in order, unless leadership is lost first. There is no size check here: callers
+     * limit what they admit by {@link #getUnappliedBytes}.
+     */
+    void propose(DirectBuffer command, int offset, int length);
+
+    /**
+     * Returns the size of all commands that this replica has proposed. A command has been applied once this, less
+     * {@link #getUnappliedBytes}, reaches the value that it had after the command was proposed.
+     */
+    long getProposedBytes();
+
+    /**
+     * Sets whether the other sites are known to hold no more of this site's origin log than it does. Until then, the
+     * entries that this replica proposes log no event. Initially true only if there is no other site.
+     */
+    void setOriginLogVerified(boolean verified);
+
+    /** Returns the size of the commands that this leader has proposed and not yet applied. */
+    long getUnappliedBytes();
+
+    /** Returns whether the node's clock currently passes its check. */
+    boolean canStamp();
+
+    /** Sends a message from this shard's address, and returns false if it was dropped. */
+    boolean send(int destination, DirectBuffer buffer, int offset, int length);
+
+    /** Makes the loop poll this shard's services. Needed only after a background completion. */
+    void requestPoll();
+}

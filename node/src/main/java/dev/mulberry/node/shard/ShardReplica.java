@@ -1,0 +1,253 @@
+package dev.mulberry.node.shard;
+
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.ImportResult;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.replica.Replica;
+import dev.mulberry.node.replica.ReplicaHost;
+import dev.mulberry.node.replica.ReplicatedStateMachine;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.ShardHistory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/** One shard on this node. Committed entries go to the engine; its events go to the history and then to the services. */
+final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListener {
+    private final int shardId;
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final EngineSettings engineSettings;
+    private final HistoryEvent historyEvent = new HistoryEvent();
+    private final Replica replica;
+    private final EntryProposer proposer;
+    private final ShardService[] services;
+    private ShardEngine engine;
+    private long serviceDeadlineNanos;
+
+    ShardReplica(
+            int shardId,
+            NodeContext node,
+            LoopContext loop,
+            ReplicaHost host,
+            Function<Shard, List<ShardService>> serviceFactory)
+            throws IOException {
+        this.shardId = shardId;
+        this.node = node;
+        this.loop = loop;
+        this.engineSettings =
+                EngineSettings.createDefault(node.getSite(), node.getTopology().getSiteCount());
+        this.engine = new ShardEngine(engineSettings, this);
+        this.replica = host.openReplica(shardId, this);
+        this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
+        this.services = serviceFactory.apply(this).toArray(ShardService[]::new);
+    }
+
+    void onServiceMessage(int schemaId, int source, DirectBuffer buffer, int offset, int length) {
+        for (ShardService service : services) {
+            if (service.getSchemaId() == schemaId) {
+                service.onMessage(source, buffer, offset, length);
+                requestPoll();
+                return;
+            }
+        }
+    }
+
+    void onPeerDisconnected(int nodeId) {
+        for (ShardService service : services) {
+            service.onPeerDisconnected(nodeId);
+        }
+        requestPoll();
+    }
+
+    @Override
+    public void apply(DirectBuffer entry, int offset, int length) {
+        engine.apply(entry, offset, length);
+        if (isLeader()) {
+            proposer.onEntryApplied(length);
+        }
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        if (isLeader() || nowNanos >= serviceDeadlineNanos) {
+            serviceDeadlineNanos = Loop.NO_DEADLINE;
+            for (ShardService service : services) {
+                long deadlineNanos = service.poll(nowNanos);
+                serviceDeadlineNanos = Math.min(serviceDeadlineNanos, deadlineNanos);
+            }
+        }
+        return isLeader()
+                ? Math.min(serviceDeadlineNanos, proposer.flush(engine.getNextDeadlineNanos(), nowNanos))
+                : serviceDeadlineNanos;
+    }
+
+    @Override
+    public void onLeadershipChanged(boolean leader) {
+        proposer.reset(engine.getShardTimeNanos());
+        for (ShardService service : services) {
+            if (leader) {
+                service.onLeadershipGained();
+            } else {
+                service.onLeadershipLost();
+            }
+        }
+        requestPoll();
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        return engine.captureSnapshot()::writeTo;
+    }
+
+    @Override
+    public Runnable readSnapshot(InputStream input) throws IOException {
+        ShardEngine restored = ShardEngine.readSnapshot(engineSettings, this, input);
+        return () -> engine = restored;
+    }
+
+    @Override
+    public void resetState() {
+        engine = new ShardEngine(engineSettings, this);
+    }
+
+    @Override
+    public List<LogPosition> getHistoryPositions() {
+        return IntStream.range(0, engineSettings.siteCount())
+                .mapToObj(origin -> new LogPosition(engine.getLastIndex(origin), engine.getRunningHash(origin)))
+                .toList();
+    }
+
+    @Override
+    public boolean isAwaitingRollbackCheck() {
+        return !proposer.isOriginLogVerified();
+    }
+
+    @Override
+    public void onEvent(int origin, long index, long runningHash, Event event) {
+        replica.appendEvent(
+                origin,
+                historyEvent
+                        .setPosition(index, runningHash)
+                        .setTimestamp(event.getTimestamp())
+                        .setKeys(event.getAccountId(), event.getPostingAccountId(), event.getInstrumentId())
+                        .setBytes(event.getBuffer(), event.getOffset(), event.getLength()));
+        for (ShardService service : services) {
+            service.onEvent(origin, index, runningHash, event);
+        }
+    }
+
+    @Override
+    public void onDuplicate(int accountId, long requestId, int instrumentId, long firstEventIndex) {
+        for (ShardService service : services) {
+            service.onDuplicate(accountId, requestId, instrumentId, firstEventIndex);
+        }
+    }
+
+    @Override
+    public void onRefused(int accountId, long requestId, int instrumentId, Reason reason) {
+        for (ShardService service : services) {
+            service.onRefused(accountId, requestId, instrumentId, reason);
+        }
+    }
+
+    @Override
+    public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        for (ShardService service : services) {
+            service.onCancelDeferred(accountId, requestId, instrumentId, targetRequestId);
+        }
+    }
+
+    @Override
+    public void onImport(int origin, int sourceSite, ImportResult result) {
+        for (ShardService service : services) {
+            service.onImport(origin, sourceSite, result);
+        }
+    }
+
+    @Override
+    public int getShardId() {
+        return shardId;
+    }
+
+    @Override
+    public NodeContext getNodeContext() {
+        return node;
+    }
+
+    @Override
+    public LoopContext getLoopContext() {
+        return loop;
+    }
+
+    @Override
+    public ShardEngine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public ShardHistory getHistory() {
+        return replica.getHistory();
+    }
+
+    @Override
+    public RaftGroup getRaftGroup() {
+        return replica.getRaftGroup();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return replica.isLeader();
+    }
+
+    @Override
+    public void propose(DirectBuffer command, int offset, int length) {
+        if (!isLeader() || length > MAX_COMMAND_BYTES) {
+            throw new IllegalStateException(
+                    "shard " + shardId + " cannot propose: leader=" + isLeader() + " length=" + length);
+        }
+        proposer.addCommand(command, offset, length);
+    }
+
+    @Override
+    public long getProposedBytes() {
+        return proposer.getProposedBytes();
+    }
+
+    @Override
+    public long getUnappliedBytes() {
+        return proposer.getUnappliedBytes();
+    }
+
+    @Override
+    public void setOriginLogVerified(boolean verified) {
+        proposer.setOriginLogVerified(verified);
+    }
+
+    @Override
+    public boolean canStamp() {
+        return node.getClockGuard().mayStamp();
+    }
+
+    @Override
+    public boolean send(int destination, DirectBuffer buffer, int offset, int length) {
+        return replica.send(destination, buffer, offset, length);
+    }
+
+    @Override
+    public void requestPoll() {
+        serviceDeadlineNanos = 0;
+        replica.requestPoll();
+    }
+}

@@ -1,0 +1,30 @@
+package dev.mulberry.node.shard;
+
+import dev.mulberry.engine.EngineListener;
+import org.agrona.DirectBuffer;
+
+/**
+ * A feature attached to one shard replica, such as the report feed or log shipping. It hears the engine's output on
+ * leaders and followers alike, each event after the history has it. Confined to the shard's loop.
+ */
+public interface ShardService extends EngineListener {
+    /** Returns the SBE schema whose messages go to {@link #onMessage}, or {@code MessageHeaders.NO_SCHEMA}. */
+    int getSchemaId();
+
+    default void onMessage(int source, DirectBuffer buffer, int offset, int length) {}
+
+    /** Reports that {@link Shard#isLeader} became true. */
+    default void onLeadershipGained() {}
+
+    /** Reports that {@link Shard#isLeader} became false. Unapplied commands may or may not commit. */
+    default void onLeadershipLost() {}
+
+    default void onPeerDisconnected(int nodeId) {}
+
+    /**
+     * Does pending work and returns the next monotonic deadline. On a leader it is called after each batch of messages
+     * or applied entries. On a follower it is called only after a service message, a disconnection, a leadership change
+     * or {@link Shard#requestPoll}. On both it is called by the deadline.
+     */
+    long poll(long nowNanos);
+}

@@ -1,0 +1,82 @@
+package dev.mulberry.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.replica.TransferMessage.HistoryData;
+import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.SnapshotData;
+import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
+import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.snapshot.SnapshotChunk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class TransferCodecTest {
+    private static final List<TransferMessage> MESSAGES = List.of(
+            new SnapshotRequest(7, 4096),
+            new SnapshotOffer(9),
+            new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3})),
+            new HistoryRequest(2, 11),
+            new HistoryData(1, List.of(createEvent(5), createEvent(6))),
+            new HistoryExpired(0, new LogPosition(40, -2)));
+
+    @Test
+    void decodesWhatItEncodes() {
+        for (TransferMessage message : MESSAGES) {
+            byte[] bytes = encode(message);
+            TransferMessage decoded = decode(bytes, bytes.length);
+
+            assertThat(decoded).hasSameClassAs(message);
+            assertThat(encode(decoded)).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    void rejectsEveryTruncation() {
+        for (TransferMessage message : MESSAGES) {
+            byte[] bytes = encode(message);
+            for (int length = 0; length < bytes.length; length++) {
+                assertThat(decode(bytes, length))
+                        .as("%s cut to %d bytes", message, length)
+                        .isNull();
+            }
+        }
+    }
+
+    @Test
+    void decodesOrRejectsMutatedMessagesWithoutThrowing() {
+        SplittableRandom random = new SplittableRandom(1);
+        int rejectedCount = 0;
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            byte[] bytes = encode(MESSAGES.get(random.nextInt(MESSAGES.size())));
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            rejectedCount += decode(bytes, bytes.length) == null ? 1 : 0;
+        }
+        assertThat(rejectedCount).isBetween(1, 19_999);
+    }
+
+    private static HistoryEvent createEvent(long index) {
+        return new HistoryEvent()
+                .setPosition(index, index * 31)
+                .setTimestamp(1000 + index)
+                .setKeys(1, 2, 3)
+                .setBytes(new UnsafeBuffer(new byte[] {9, 8, 7, 6}), 1, 3);
+    }
+
+    private static byte[] encode(TransferMessage message) {
+        ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+        int length = TransferCodec.encode(message, buffer);
+        return Arrays.copyOf(buffer.byteArray(), length);
+    }
+
+    private static TransferMessage decode(byte[] bytes, int length) {
+        return TransferCodec.decode(new UnsafeBuffer(bytes), 0, length);
+    }
+}
