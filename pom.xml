@@ -277,6 +277,7 @@
                         <sysproperty key="sbe.output.dir" value="${output}"/>
                         <sysproperty key="sbe.decode.unknown.enum.values" value="true"/>
                         <sysproperty key="sbe.xinclude.aware" value="true"/>
+                        <sysproperty key="sbe.java.generate.interfaces" value="true"/>
                         <arg line="${schemaNames}"/>
                       </java>
                       <touch file="${output}/.generated"/>
