@@ -126,6 +126,11 @@ public final class RaftGroup {
         state.preferNotToLead = preferNotToLead;
     }
 
+    /** Suspends or resumes the calls of {@link RaftHost#apply}. Entries still replicate and commit. */
+    public void setApplyPaused(boolean applyPaused) {
+        state.applyPaused = applyPaused;
+    }
+
     /** Starts a handover. Returns false unless this is the serving leader and the target a voter that is fit to lead. */
     public boolean transferLeadership(int targetId) {
         return state.getRole() instanceof Leader leader && leader.transferLeadership(targetId);

@@ -18,6 +18,7 @@ final class ReplicaState {
     long nowNanos;
 
     boolean preferNotToLead;
+    boolean applyPaused;
     private Role role;
 
     ReplicaState(int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {
@@ -88,7 +89,9 @@ final class ReplicaState {
         if (role instanceof Leader leader) {
             leader.advanceCommitIndex();
         }
-        log.applyBatch(host, settings.maxBatchBytes());
+        if (!applyPaused) {
+            log.applyBatch(host, settings.maxBatchBytes());
+        }
         Role polledRole;
         long deadlineNanos;
         do {
@@ -99,7 +102,9 @@ final class ReplicaState {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
         }
         discardOldEntries();
-        return log.getAppliedIndex() < log.getCommitIndex() ? nowNanos : Math.max(nowNanos, deadlineNanos);
+        return !applyPaused && log.getAppliedIndex() < log.getCommitIndex()
+                ? nowNanos
+                : Math.max(nowNanos, deadlineNanos);
     }
 
     private void discardOldEntries() {
