@@ -466,10 +466,10 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="last" id="2" type="BooleanType"/>
     <data name="command" id="3" type="varText"/>
-    <data name="body" id="4" type="varBytes" description="The concatenated chunks are UTF-8 text, usually JSON"/>
+    <data name="body" id="4" type="varBytes" description="Concatenated: UTF-8 lines of tab-separated arguments"/>
   </sbe:message>
 
-  <!-- Gateway: one chunk of a command's result. A failed command is answered with QueryRejected. -->
+  <!-- Gateway: one chunk of a command's JSON result. A failed command is answered with QueryRejected. -->
   <sbe:message name="OperatorResponse" id="51">
     <field name="queryId" id="1" type="int64"/>
     <field name="last" id="2" type="BooleanType"/>

@@ -1,0 +1,71 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.AccountDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator commands that change reference data, over an operator's session. Each is idempotent, and completes with a
+ * JSON summary once every reachable node has applied it. Any site accepts them.
+ */
+public final class Administration {
+    private final Session session;
+
+    public Administration(Session operatorSession) {
+        this.session = operatorSession;
+    }
+
+    /** Creates those of {@code symbols} that do not exist yet, in order, and spreads them over the shards. */
+    public CompletableFuture<String> loadInstruments(List<String> symbols) {
+        return session.runOperatorCommand(
+                "instruments.load", symbols.stream().map(List::of).toList());
+    }
+
+    /** Creates the accounts that do not exist yet, in order. An existing account keeps its secret. */
+    public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts) {
+        return session.runOperatorCommand(
+                "accounts.load",
+                accounts.stream()
+                        .map(account -> List.of(
+                                account.name(),
+                                account.role().name(),
+                                account.secret(),
+                                formatLimit(account.maxQuantity()),
+                                formatLimit(account.maxRequestsPerSecond())))
+                        .toList());
+    }
+
+    public CompletableFuture<String> rotateSecret(String account, String newSecret) {
+        return session.runOperatorCommand("accounts.rotate", account, newSecret);
+    }
+
+    /** Sets the limits that are not null; 0 removes a limit. */
+    public CompletableFuture<String> limitAccount(
+            String account, @Nullable Long maxQuantity, @Nullable Long maxRequestsPerSecond) {
+        return session.runOperatorCommand(
+                "accounts.limit", account, formatLimit(maxQuantity), formatLimit(maxRequestsPerSecond));
+    }
+
+    /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is cut off. */
+    public CompletableFuture<String> disableAccount(String account) {
+        return session.runOperatorCommand("accounts.disable", account);
+    }
+
+    public CompletableFuture<String> enableAccount(String account) {
+        return session.runOperatorCommand("accounts.enable", account);
+    }
+
+    /** Stops fills of {@code symbol}, or of every instrument if it is empty. Works at a site that is cut off. */
+    public CompletableFuture<String> haltTrading(String symbol) {
+        return session.runOperatorCommand("halt", symbol);
+    }
+
+    public CompletableFuture<String> resumeTrading(String symbol) {
+        return session.runOperatorCommand("resume", symbol);
+    }
+
+    private static String formatLimit(@Nullable Long limit) {
+        return limit == null ? "" : limit.toString();
+    }
+}

@@ -1,0 +1,121 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The threads, TLS trust and instrument directory that all sessions with one venue share. One per process is enough for
+ * thousands of sessions. Thread-safe.
+ *
+ * <pre>{@code
+ * try (MulberryClient client = MulberryClient.create(Path.of("ca.pem"))) {
+ *     Session session = client.connect(siteAddresses, SessionOptions.of("trader-1", secret)).join();
+ *     Instrument bond = session.findInstrument("US91282CJK80").join();
+ *     Order order = Order.buy(session.nextRequestId(), bond, Prices.parse("99.5"), 100);
+ *     long filledQuantity = session.submit(order).getOutcome().join().getFilledQuantity();
+ * }
+ * }</pre>
+ */
+public final class MulberryClient implements AutoCloseable {
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final EventLoopGroup eventLoopGroup;
+    private final List<SessionLoop> loops = new ArrayList<>();
+    private final AtomicInteger sessionCount = new AtomicInteger();
+    private final InstrumentDirectory directory = new InstrumentDirectory();
+
+    private MulberryClient(SslContext sslContext, int threadCount) {
+        boolean epoll = Epoll.isAvailable();
+        eventLoopGroup = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory("mulberry-client", /* daemon= */ true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Bootstrap bootstrap = new Bootstrap()
+                .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true);
+        for (int index = 0; index < threadCount; index++) {
+            loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext));
+        }
+    }
+
+    /** Creates a client with one event loop thread. */
+    public static MulberryClient create(Path authorityCertificateFile) throws IOException {
+        return create(authorityCertificateFile, 1);
+    }
+
+    /**
+     * Creates a client that accepts only nodes whose certificate was issued by the authority in the PEM file and names the
+     * host that was dialled.
+     */
+    public static MulberryClient create(Path authorityCertificateFile, int threadCount) throws IOException {
+        if (threadCount < 1) {
+            throw new IllegalArgumentException("threadCount must be positive: " + threadCount);
+        }
+        try (InputStream certificates = Files.newInputStream(authorityCertificateFile)) {
+            SslContext sslContext = SslContextBuilder.forClient()
+                    .trustManager(certificates)
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .protocols("TLSv1.3")
+                    .build();
+            return new MulberryClient(sslContext, threadCount);
+        }
+    }
+
+    /** Opens a session whose answers are read only through futures. */
+    public CompletableFuture<Session> connect(List<InetSocketAddress> siteAddresses, SessionOptions options) {
+        return connect(siteAddresses, options, SessionListener.NONE);
+    }
+
+    /**
+     * Opens a session through any of {@code siteAddresses}, which must all be nodes of one site. Sessions are assigned to
+     * threads in rotation.
+     *
+     * @return a future that completes after the first logon, or fails with a {@code MulberryException}
+     */
+    public CompletableFuture<Session> connect(
+            List<InetSocketAddress> siteAddresses, SessionOptions options, SessionListener listener) {
+        SessionLoop loop = loops.get(Math.floorMod(sessionCount.getAndIncrement(), loops.size()));
+        RequestTracker tracker = new RequestTracker(listener);
+        CompletableFuture<LogonDetails> firstLogon = tracker.awaitLogon();
+        Session session = new Session(loop.openSession(siteAddresses, options, tracker), tracker, directory);
+        return firstLogon.thenApply(logon -> session);
+    }
+
+    public InstrumentDirectory getInstrumentDirectory() {
+        return directory;
+    }
+
+    /** Closes every session and waits for the threads to end. Must not be called from a listener. */
+    @Override
+    public void close() {
+        if (!eventLoopGroup.isShuttingDown()) {
+            loops.forEach(SessionLoop::closeSessions);
+            eventLoopGroup
+                    .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .syncUninterruptibly();
+        }
+    }
+}

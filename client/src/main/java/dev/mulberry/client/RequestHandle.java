@@ -1,0 +1,97 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Outcome;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The three stages of one submitted request. The futures complete on the session's event loop, in the order below.
+ *
+ * <p>A rejection is a normal {@link Outcome}. A future fails, with a {@link MulberryException}, only when the result is
+ * not known: treating that case as a rejection could trade twice.
+ */
+public final class RequestHandle {
+    private final Request request;
+    private final List<Report> reports = new ArrayList<>();
+    private final CompletableFuture<Outcome> firstAnswer = new CompletableFuture<>();
+    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final CompletableFuture<Outcome> confirmation = new CompletableFuture<>();
+    private @Nullable Outcome finalOutcome;
+    private int unconfirmedFillCount;
+
+    RequestHandle(Request request) {
+        this.request = request;
+    }
+
+    public Request getRequest() {
+        return request;
+    }
+
+    /** Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. */
+    public CompletableFuture<Outcome> getFirstAnswer() {
+        return firstAnswer;
+    }
+
+    /**
+     * Completes once a posting is live, an order has ended or rests, an amend or cancel is final, or the request is
+     * rejected. Later fills of a posting or a resting order go to the session's listener.
+     */
+    public CompletableFuture<Outcome> getOutcome() {
+        return outcome;
+    }
+
+    /**
+     * Completes once a second site holds every fill of the outcome. Fails with {@code HISTORY_LOST} if one was lost with its
+     * site, and with {@code UNAVAILABLE} if the cluster has no second site.
+     */
+    public CompletableFuture<Outcome> getConfirmation() {
+        return confirmation;
+    }
+
+    /** Records {@code report} and returns whether it completed the outcome. */
+    boolean onReport(Report report) {
+        reports.add(report);
+        if (report.isFill()) {
+            unconfirmedFillCount++;
+        }
+        boolean complete = report.terminal() || report.type() == ReportType.RESTING;
+        if (complete) {
+            completeOutcome(report.type(), report.reason(), "");
+        } else if (!firstAnswer.isDone()) {
+            firstAnswer.complete(new Outcome(request, report.type(), report.reason(), "", List.copyOf(reports)));
+        }
+        return complete;
+    }
+
+    void completeOutcome(ReportType type, Reason reason, String detail) {
+        Outcome result = new Outcome(request, type, reason, detail, List.copyOf(reports));
+        finalOutcome = result;
+        firstAnswer.complete(result);
+        outcome.complete(result);
+        completeIfConfirmed();
+    }
+
+    void onFillConfirmed() {
+        unconfirmedFillCount--;
+        completeIfConfirmed();
+    }
+
+    void failOutcome(MulberryException cause) {
+        firstAnswer.completeExceptionally(cause);
+        outcome.completeExceptionally(cause);
+        confirmation.completeExceptionally(cause);
+    }
+
+    private void completeIfConfirmed() {
+        if (finalOutcome != null && unconfirmedFillCount == 0) {
+            confirmation.complete(finalOutcome);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes the futures of {@link Session#submit} from the session's events, and passes each event on to the
+ * application's listener. Confined to the event loop, except for {@link #getLogon}.
+ */
+final class RequestTracker implements SessionListener {
+    private record UnconfirmedFill(long position, RequestHandle handle) {}
+
+    private final SessionListener delegate;
+    private final Long2ObjectHashMap<RequestHandle> handlesById = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Queue<UnconfirmedFill>> fillsByLog = new Long2ObjectHashMap<>();
+    private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
+    private volatile @Nullable LogonDetails logon;
+
+    RequestTracker(SessionListener delegate) {
+        this.delegate = delegate;
+    }
+
+    LogonDetails getLogon() {
+        return Objects.requireNonNull(logon);
+    }
+
+    /** Returns a future for the next logon, which fails if the session closes first. */
+    CompletableFuture<LogonDetails> awaitLogon() {
+        return nextLogon;
+    }
+
+    /** Returns false, and resolves {@code handle}, if an open request has its id. */
+    boolean trackRequest(RequestHandle handle) {
+        Request request = handle.getRequest();
+        RequestHandle existing = handlesById.get(request.requestId());
+        if (existing == null) {
+            handlesById.put(request.requestId(), handle);
+        } else if (existing.getRequest().equals(request)) {
+            forwardResult(existing.getFirstAnswer(), handle.getFirstAnswer());
+            forwardResult(existing.getOutcome(), handle.getOutcome());
+            forwardResult(existing.getConfirmation(), handle.getConfirmation());
+        } else {
+            handle.completeOutcome(
+                    ReportType.REJECTED, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.getRequest());
+        }
+        return existing == null;
+    }
+
+    List<Request> getOpenRequests() {
+        return handlesById.values().stream()
+                .map(RequestHandle::getRequest)
+                .sorted(Comparator.comparingLong(Request::requestId))
+                .toList();
+    }
+
+    /** Fails the open requests that {@code filter} selects, because their final reports may never arrive. */
+    void abandonRequests(Predicate<Request> filter, MulberryException cause) {
+        for (RequestHandle handle : List.copyOf(handlesById.values())) {
+            if (filter.test(handle.getRequest())) {
+                handlesById.remove(handle.getRequest().requestId());
+                handle.failOutcome(cause);
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The target receives the failure.
+    static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
+        source.handle(
+                (value, failure) -> failure == null ? target.complete(value) : target.completeExceptionally(failure));
+    }
+
+    @Override
+    public void onEncodedReport(ExecutionReportDecoder report) {
+        try {
+            delegate.onEncodedReport(report);
+        } finally {
+            if (handlesById.containsKey(report.requestId())) {
+                updateHandle(Report.copyOf(report));
+            }
+        }
+    }
+
+    @Override
+    public void onRepeatedAnswer(Report report) {
+        updateHandle(report);
+        delegate.onRepeatedAnswer(report);
+    }
+
+    @Override
+    public void onConfirmed(int shard, int origin, long position) {
+        Queue<UnconfirmedFill> fills = fillsByLog.get(getLogKey(shard, origin));
+        while (fills != null && !fills.isEmpty() && fills.element().position() <= position) {
+            fills.remove().handle().onFillConfirmed();
+        }
+        delegate.onConfirmed(shard, origin, position);
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        RequestHandle handle = removeHandle(request);
+        if (handle != null && reason == Reason.OUTCOME_UNKNOWN) {
+            handle.failOutcome(new MulberryException(reason, detail));
+        } else if (handle != null) {
+            handle.completeOutcome(ReportType.REJECTED, reason, detail);
+        }
+        delegate.onRejected(request, reason, detail);
+    }
+
+    @Override
+    public void onMassCancelAccepted(Request request) {
+        RequestHandle handle = removeHandle(request);
+        if (handle != null) {
+            handle.completeOutcome(ReportType.CANCEL_PENDING, Reason.NONE, "");
+        }
+        delegate.onMassCancelAccepted(request);
+    }
+
+    @Override
+    public void onHistoryLost(EventId lastSurvivor) {
+        // The surviving fills were confirmed just before, so the lost ones are at the head.
+        Queue<UnconfirmedFill> fills = fillsByLog.get(getLogKey(lastSurvivor.shard(), lastSurvivor.origin()));
+        int incarnation = LogPosition.getIncarnation(lastSurvivor.position());
+        while (fills != null
+                && !fills.isEmpty()
+                && LogPosition.getIncarnation(fills.element().position()) == incarnation) {
+            fills.remove()
+                    .handle()
+                    .failOutcome(new MulberryException(
+                            Reason.HISTORY_LOST,
+                            "a fill follows " + lastSurvivor + ", the last event of a retired site"));
+        }
+        delegate.onHistoryLost(lastSurvivor);
+    }
+
+    @Override
+    public void onConnected(LogonDetails newLogon) {
+        logon = newLogon;
+        CompletableFuture<LogonDetails> completed = nextLogon;
+        nextLogon = new CompletableFuture<>();
+        delegate.onConnected(newLogon);
+        completed.complete(newLogon);
+    }
+
+    @Override
+    public void onDisconnected(MulberryException cause) {
+        delegate.onDisconnected(cause);
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        MulberryException unknown = new MulberryException(Reason.OUTCOME_UNKNOWN, "the session is closed", cause);
+        abandonRequests(request -> true, unknown);
+        fillsByLog.values().forEach(fills -> fills.forEach(fill -> fill.handle().failOutcome(unknown)));
+        fillsByLog.clear();
+        nextLogon.completeExceptionally(
+                cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, "the session is closed"));
+        delegate.onClosed(cause);
+    }
+
+    private void updateHandle(Report report) {
+        RequestHandle handle = handlesById.get(report.requestId());
+        if (handle == null || report.maker() || handle.getRequest() instanceof MassCancel) {
+            return;
+        }
+        if (report.isFill()) {
+            trackFill(report.eventId(), handle);
+        }
+        if (handle.onReport(report)) {
+            handlesById.remove(report.requestId());
+        }
+    }
+
+    private void trackFill(EventId fillId, RequestHandle handle) {
+        if (getLogon().siteCount() == 1) {
+            handle.getConfirmation()
+                    .completeExceptionally(
+                            new MulberryException(Reason.UNAVAILABLE, "a cluster of one site confirms no fills"));
+            return;
+        }
+        long logKey = getLogKey(fillId.shard(), fillId.origin());
+        Queue<UnconfirmedFill> fills = fillsByLog.get(logKey);
+        if (fills == null) {
+            fills = new PriorityQueue<>(Comparator.comparingLong(UnconfirmedFill::position));
+            fillsByLog.put(logKey, fills);
+        }
+        fills.add(new UnconfirmedFill(fillId.position(), handle));
+    }
+
+    private @Nullable RequestHandle removeHandle(Request request) {
+        RequestHandle handle = handlesById.get(request.requestId());
+        return handle != null && handle.getRequest().equals(request) ? handlesById.remove(request.requestId()) : null;
+    }
+
+    private static long getLogKey(int shard, int origin) {
+        return (long) shard * Protocol.MAX_SITE_COUNT + origin;
+    }
+}

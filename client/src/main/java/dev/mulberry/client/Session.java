@@ -1,0 +1,232 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.client.model.HistoryPage;
+import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.PostingQuota;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.client.session.SessionCore;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * One account's connection to one site. It reconnects, retries and resumes by itself, so the failure of a node costs time
+ * and nothing else.
+ *
+ * <p>Every method is thread-safe and returns at once; the calls of one thread reach the venue in order. Futures complete on
+ * the session's event loop, which must never be blocked, and fail with a {@link MulberryException}.
+ */
+public final class Session implements AutoCloseable {
+    /** Shared, so that two sessions of one account in this process never draw the same id. */
+    private static final AtomicLong LAST_REQUEST_ID = new AtomicLong();
+
+    private final SessionDriver driver;
+    private final RequestTracker tracker;
+    private final InstrumentDirectory directory;
+
+    Session(SessionDriver driver, RequestTracker tracker, InstrumentDirectory directory) {
+        this.driver = driver;
+        this.tracker = tracker;
+        this.directory = directory;
+    }
+
+    /** Returns the account, and the node of the latest logon. */
+    public LogonDetails getLogon() {
+        return tracker.getLogon();
+    }
+
+    /** Returns the session's event loop, on which an application can run code without synchronizing with its listener. */
+    public ScheduledExecutorService getExecutor() {
+        return driver.getExecutor();
+    }
+
+    /**
+     * Returns an id above all earlier ones. It follows the wall clock in microseconds, so ids also rise across restarts.
+     * An application with its own rising sequence can use that instead, but must not mix the two on one account.
+     */
+    public long nextRequestId() {
+        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        return LAST_REQUEST_ID.accumulateAndGet(nowMicros, (last, now) -> Math.max(last + 1, now));
+    }
+
+    /** Sends {@code request} and returns futures for its answers, which the listener receives as well. */
+    public RequestHandle submit(Request request) {
+        RequestHandle handle = new RequestHandle(request);
+        driver.enqueueTask(() -> {
+            if (tracker.trackRequest(handle)) {
+                driver.getCore().sendRequest(request);
+            }
+        });
+        return handle;
+    }
+
+    /** Sends {@code request} without futures, for high rates. Only the listener receives its answers. */
+    public void send(Request request) {
+        driver.enqueueRequest(request);
+    }
+
+    /** Looks up {@code symbol}, first in the client's directory. Fails with {@code UNKNOWN_INSTRUMENT} if there is none. */
+    public CompletableFuture<Instrument> findInstrument(String symbol) {
+        if (!Instrument.isValidSymbol(symbol)) {
+            return CompletableFuture.failedFuture(new MulberryException(
+                    Reason.UNKNOWN_INSTRUMENT,
+                    "symbol '" + symbol + "' is not 1 to " + Protocol.MAX_SYMBOL_LENGTH
+                            + " printable ASCII characters"));
+        }
+        Instrument known = directory.findBySymbol(symbol);
+        return known != null ? CompletableFuture.completedFuture(known) : fetchInstrument(symbol, 0);
+    }
+
+    /** Looks up the instrument of a report, first in the client's directory. */
+    public CompletableFuture<Instrument> findInstrument(int instrumentId) {
+        Instrument known = directory.findById(Objects.checkIndex(instrumentId, Integer.MAX_VALUE));
+        return known != null ? CompletableFuture.completedFuture(known) : fetchInstrument("", instrumentId);
+    }
+
+    /** Returns every instrument, indexed by id, and adds them to the client's directory. */
+    public CompletableFuture<List<Instrument>> listInstruments() {
+        return appendInstrumentPages(new ArrayList<>());
+    }
+
+    /** Reads the best {@code depth} price levels of each side. */
+    public CompletableFuture<Book> getBook(Instrument instrument, int depth) {
+        return sendQuery(Queries.readBook(instrument, depth));
+    }
+
+    /**
+     * Passes the book to {@code consumer} now and after each change, at most once per {@code updateInterval}.
+     *
+     * @return a future that fails if the subscription ends; cancel it to unsubscribe
+     */
+    public CompletableFuture<Void> subscribeToBook(
+            Instrument instrument, int depth, Duration updateInterval, Consumer<Book> consumer) {
+        return sendQuery(Queries.subscribeToBook(instrument, depth, updateInterval, consumer));
+    }
+
+    /** Reads where the quantity of each posting is. A dealer sees its own postings, an operator all. */
+    public CompletableFuture<List<PostingQuota>> getQuota(Instrument instrument) {
+        return sendQuery(Queries.readQuota(instrument));
+    }
+
+    /** Reads the reports that this site holds for a request of the account, whichever site it was sent to. */
+    public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+        return sendQuery(Queries.readRequestStatus(instrument, requestId));
+    }
+
+    public CompletableFuture<HistoryPage> getHistory(HistoryQuery query) {
+        return sendQuery(Queries.readHistory(query));
+    }
+
+    /** Reads the digest of a shard's stable history through {@code throughTimestamp}, or through its frontier if 0. */
+    public CompletableFuture<HistoryDigest> getDigest(int shard, long throughTimestamp) {
+        return sendQuery(Queries.readDigest(shard, throughTimestamp));
+    }
+
+    /** Reads the node id of each shard's leader at this site. Connecting to that node saves one network hop. */
+    public CompletableFuture<Map<Integer, Integer>> getShardLeaders() {
+        return sendQuery(Queries.readShardLeaders());
+    }
+
+    /** Runs a named operator command, and returns its JSON result. */
+    public CompletableFuture<String> runOperatorCommand(String command, String... arguments) {
+        return runOperatorCommand(command, List.of(List.of(arguments)));
+    }
+
+    /** Runs an operator command that takes many rows of arguments. */
+    public CompletableFuture<String> runOperatorCommand(String command, List<List<String>> rows) {
+        return sendQuery(Queries.runOperatorCommand(command, rows));
+    }
+
+    /**
+     * Returns a token that covers the reports delivered so far. Called from a listener, the future is already complete and
+     * the token includes the current report.
+     */
+    public CompletableFuture<ResumeToken> getResumeToken() {
+        SessionCore core = driver.getCore();
+        return driver.isInEventLoop()
+                ? CompletableFuture.completedFuture(core.getResumeToken())
+                : CompletableFuture.supplyAsync(core::getResumeToken, driver::enqueueTask);
+    }
+
+    /**
+     * Continues the session at another site, which the library never does by itself. Reports, queries and cancels follow
+     * it. Any other open request ends as {@code OUTCOME_UNKNOWN} and is not sent again; see {@link #getRequestStatus}.
+     *
+     * @return a future for the logon at the new site
+     */
+    public CompletableFuture<LogonDetails> moveToSite(List<InetSocketAddress> siteAddresses, MovePolicy policy) {
+        Connector connector = driver.createConnector(siteAddresses);
+        CompletableFuture<LogonDetails> logon = new CompletableFuture<>();
+        driver.enqueueTask(() -> {
+            driver.getCore().moveToSite(connector, policy);
+            tracker.abandonRequests(
+                    request -> !request.isCancel(),
+                    new MulberryException(Reason.OUTCOME_UNKNOWN, "the session moved to another site"));
+            // The old site may be lost before it ships a cancel that it has acknowledged.
+            tracker.getOpenRequests().forEach(driver.getCore()::sendRequest);
+            RequestTracker.forwardResult(tracker.awaitLogon(), logon);
+        });
+        return logon;
+    }
+
+    /** Logs out after the calls already made, without waiting for their answers. */
+    @Override
+    public void close() {
+        if (!driver.getExecutor().isShutdown()) {
+            driver.enqueueTask(driver.getCore()::close);
+        }
+    }
+
+    private CompletableFuture<Instrument> fetchInstrument(String symbol, int instrumentId) {
+        return fetchInstrumentPage(symbol, instrumentId).thenApply(page -> {
+            if (page.instruments().isEmpty()) {
+                String name = symbol.isEmpty() ? "with id " + instrumentId : "'" + symbol + "'";
+                throw new MulberryException(Reason.UNKNOWN_INSTRUMENT, "the venue has no instrument " + name);
+            }
+            return page.instruments().get(0);
+        });
+    }
+
+    private CompletableFuture<List<Instrument>> appendInstrumentPages(List<Instrument> instruments) {
+        return fetchInstrumentPage("", instruments.size()).thenCompose(page -> {
+            instruments.addAll(page.instruments());
+            return instruments.size() < page.instrumentCount()
+                    ? appendInstrumentPages(instruments)
+                    : CompletableFuture.completedFuture(List.copyOf(instruments));
+        });
+    }
+
+    private CompletableFuture<Queries.InstrumentPage> fetchInstrumentPage(String symbol, int firstInstrumentId) {
+        return sendQuery(Queries.readInstruments(symbol, firstInstrumentId)).thenApply(page -> {
+            directory.addInstruments(page.instruments());
+            return page;
+        });
+    }
+
+    private <T> CompletableFuture<T> sendQuery(Query<T> query) {
+        driver.enqueueTask(() -> driver.getCore().sendQuery(query));
+        return query.getResult();
+    }
+}

@@ -1,0 +1,148 @@
+package dev.mulberry.client;
+
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.session.Connector;
+import dev.mulberry.protocol.Reason;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TLS connection to a node. All methods run on its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class TlsConnection extends ChannelInboundHandlerAdapter implements Connector.Connection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnection.class);
+
+    private final InetSocketAddress address;
+    private final EventLoop eventLoop;
+    private final Connector.Listener listener;
+    private final Runnable afterEvents;
+    private final UnsafeBuffer input = new UnsafeBuffer();
+    private @Nullable Channel channel;
+
+    TlsConnection(InetSocketAddress address, EventLoop eventLoop, Connector.Listener listener, Runnable afterEvents) {
+        this.address = address;
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+        this.afterEvents = afterEvents;
+    }
+
+    void connect(Bootstrap bootstrap, SslContext sslContext) {
+        ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel newChannel) {
+                newChannel
+                        .pipeline()
+                        .addLast(
+                                sslContext.newHandler(newChannel.alloc(), address.getHostString(), address.getPort()),
+                                TlsConnection.this);
+            }
+        };
+        ChannelFuture connecting = bootstrap.clone().handler(initializer).connect(address);
+        channel = connecting.channel();
+        connecting.addListener(future -> {
+            if (!future.isSuccess()) {
+                reportFailure(future.cause());
+            }
+        });
+    }
+
+    @Override
+    public void write(DirectBuffer buffer, int offset, int length) {
+        Channel target = Objects.requireNonNull(channel);
+        ByteBuf bytes = target.alloc().directBuffer(length);
+        buffer.getBytes(offset, bytes.internalNioBuffer(0, length), length);
+        target.writeAndFlush(bytes.writerIndex(length), target.voidPromise());
+    }
+
+    @Override
+    public void close() {
+        if (channel != null && channel.isRegistered()) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake) {
+            if (handshake.isSuccess()) {
+                listener.onConnected();
+            } else {
+                reportFailure(handshake.cause());
+            }
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        try {
+            ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+            input.wrap(view, view.position(), view.remaining());
+            listener.onBytes(input, 0, input.capacity());
+        } catch (RuntimeException e) {
+            // The rest of this read is lost, so no later byte may be parsed. The session resumes from its cursors.
+            LOGGER.error("Handling a message from {} failed; reconnecting", address, e);
+            listener.onClosed(describeFailure(e));
+        } finally {
+            bytes.release();
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        afterEvents.run();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        reportFailure(new IOException("connection closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        reportFailure(cause);
+    }
+
+    /** Defers the report, because Netty can fail inside {@link #connect} or {@link #write}, which the session is calling. */
+    private void reportFailure(Throwable cause) {
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(() -> {
+                listener.onClosed(describeFailure(cause));
+                afterEvents.run();
+            });
+        }
+    }
+
+    private MulberryException describeFailure(Throwable failure) {
+        String node = address.getHostString() + ":" + address.getPort();
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return new MulberryException(
+                        Reason.AUTHENTICATION_FAILED,
+                        "the certificate of " + node + " is not trusted: " + cause.getMessage(),
+                        failure);
+            }
+        }
+        return new MulberryException(
+                Reason.UNAVAILABLE,
+                node + ": " + Objects.requireNonNullElse(failure.getMessage(), "connection closed"),
+                failure);
+    }
+}

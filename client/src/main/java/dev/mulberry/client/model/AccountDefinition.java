@@ -1,0 +1,28 @@
+package dev.mulberry.client.model;
+
+import dev.mulberry.protocol.AccountRole;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An account to create, or whose limits to update.
+ *
+ * @param secret used only if the account is new; may be empty otherwise
+ * @param maxQuantity largest quantity of one order or posting: 0 for no limit, null to keep the current one
+ * @param maxRequestsPerSecond largest request rate: 0 for no limit, null to keep the current one
+ */
+public record AccountDefinition(
+        String name,
+        AccountRole role,
+        String secret,
+        @Nullable Long maxQuantity,
+        @Nullable Long maxRequestsPerSecond) {
+    public AccountDefinition(String name, AccountRole role, String secret) {
+        this(name, role, secret, null, null);
+    }
+
+    /** Omits the secret. */
+    @Override
+    public String toString() {
+        return name + " (" + role + ")";
+    }
+}

@@ -1,0 +1,17 @@
+package dev.mulberry.client.model;
+
+import dev.mulberry.protocol.LogPosition;
+
+/** A point in one shard's history: a {@link dev.mulberry.protocol.LogPosition} in each site's origin log. */
+public record Cursor(long a, long b, long c) {
+    public static final Cursor START = new Cursor(LogPosition.START, LogPosition.START, LogPosition.START);
+
+    public long getPosition(int site) {
+        return switch (site) {
+            case 0 -> a;
+            case 1 -> b;
+            case 2 -> c;
+            default -> throw new IllegalArgumentException("site must be 0 to 2: " + site);
+        };
+    }
+}

@@ -1,0 +1,26 @@
+package dev.mulberry.client.model;
+
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.util.List;
+
+/**
+ * What has happened to a request so far.
+ *
+ * @param type the type of its latest report; {@code REJECTED} also for a rejection that was not logged, and {@code
+ *     CANCEL_PENDING} for an accepted mass cancel
+ * @param detail the explanation of a rejection, or empty
+ */
+public record Outcome(Request request, ReportType type, Reason reason, String detail, List<Report> reports) {
+    public boolean isRejected() {
+        return type == ReportType.REJECTED;
+    }
+
+    public List<Report> getFills() {
+        return reports.stream().filter(Report::isFill).toList();
+    }
+
+    public long getFilledQuantity() {
+        return getFills().stream().mapToLong(Report::quantity).sum();
+    }
+}

@@ -1,0 +1,14 @@
+package dev.mulberry.client.model;
+
+/**
+ * A request that changes the venue. Its id must be positive and rise per account; sending the same id again repeats the
+ * answer instead of the effect.
+ */
+public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
+    long requestId();
+
+    /** Returns whether any site may execute this request. Every other request belongs to the site it first went to. */
+    default boolean isCancel() {
+        return this instanceof Cancel || this instanceof MassCancel;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.MulberryException;
+import org.agrona.DirectBuffer;
+
+/** Opens byte streams to the nodes of one site. Listeners are called on the session's thread, never from these methods. */
+public interface Connector {
+    int getNodeCount();
+
+    /** Starts to connect to node {@code nodeIndex}, from 0 to {@code getNodeCount() - 1}. */
+    Connection openConnection(int nodeIndex, Listener listener);
+
+    /** An ordered, reliable byte stream. */
+    interface Connection {
+        /** Copies and sends the bytes. Called only after {@link Listener#onConnected}. */
+        void write(DirectBuffer buffer, int offset, int length);
+
+        void close();
+    }
+
+    /** The events of one connection. Events that follow {@link Connection#close} are ignored. */
+    interface Listener {
+        void onConnected();
+
+        void onBytes(DirectBuffer buffer, int offset, int length);
+
+        /** Reports that the connection ended or could not be made; an ordinary network failure is {@code UNAVAILABLE}. */
+        void onClosed(MulberryException cause);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.util.Objects;
+
+/**
+ * A session's three positions in each origin log.
+ *
+ * <ul>
+ *   <li><em>Delivered</em>: the report stream is complete up to here. It also advances over other accounts' events.
+ *   <li><em>Seen</em>: the newest event that the application has observed. Requests carry this one, so a site needs to
+ *       hold only what the client could know about.
+ *   <li><em>Unconfirmed</em>: the newest fill that no second site is known to hold, or {@link LogPosition#START}.
+ * </ul>
+ */
+final class Cursors {
+    private static final int DELIVERED = 0;
+    private static final int SEEN = 1;
+    private static final int UNCONFIRMED = 2;
+    private static final int KIND_COUNT = 3;
+
+    static final int POSITION_COUNT = Protocol.MAX_SHARD_COUNT * Protocol.MAX_SITE_COUNT * KIND_COUNT;
+
+    /** One bit per shard whose delivered positions are known. The stream of any other shard starts at the present. */
+    private long startedShardMask;
+
+    private final long[] positions;
+
+    Cursors(long startedShardMask, long[] positions) {
+        this.startedShardMask = startedShardMask;
+        this.positions = positions;
+    }
+
+    ResumeToken createToken() {
+        return new ResumeToken(startedShardMask, positions);
+    }
+
+    boolean isDelivered(int shard, int origin, long position) {
+        return position <= positions[getSlot(shard, origin, DELIVERED)];
+    }
+
+    void advanceDelivered(int shard, int origin, long position) {
+        startedShardMask |= 1L << shard;
+        advanceSlot(getSlot(shard, origin, DELIVERED), position);
+    }
+
+    long getSeen(int shard, int origin) {
+        return positions[getSlot(shard, origin, SEEN)];
+    }
+
+    void advanceSeen(int shard, int origin, long position) {
+        advanceSlot(getSlot(shard, origin, SEEN), position);
+    }
+
+    void clearSeen() {
+        for (int slot = SEEN; slot < POSITION_COUNT; slot += KIND_COUNT) {
+            positions[slot] = LogPosition.START;
+        }
+    }
+
+    void addUnconfirmed(int shard, int origin, long position) {
+        advanceSlot(getSlot(shard, origin, UNCONFIRMED), position);
+    }
+
+    void confirmThrough(int shard, int origin, long position) {
+        int slot = getSlot(shard, origin, UNCONFIRMED);
+        if (positions[slot] <= position) {
+            positions[slot] = LogPosition.START;
+        }
+    }
+
+    /** Forgets the positions of a retired incarnation that lie beyond its {@code lastPosition}. */
+    void truncateLog(int shard, int origin, long lastPosition) {
+        for (int kind = 0; kind < KIND_COUNT; kind++) {
+            int slot = getSlot(shard, origin, kind);
+            if (LogPosition.getIncarnation(positions[slot]) == LogPosition.getIncarnation(lastPosition)) {
+                positions[slot] = Math.min(positions[slot], lastPosition);
+            }
+        }
+    }
+
+    void encodeSubscription(SubscribeReportsEncoder encoder, int shardCount) {
+        SubscribeReportsEncoder.CursorsEncoder cursors = encoder.cursorsCount(shardCount);
+        for (int shard = 0; shard < shardCount; shard++) {
+            if ((startedShardMask & (1L << shard)) != 0) {
+                cursors.next().shard((short) shard);
+                for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+                    cursors.cursor(origin, positions[getSlot(shard, origin, DELIVERED)]);
+                }
+            }
+        }
+        cursors.resetCountToIndex();
+
+        SubscribeReportsEncoder.UnconfirmedEncoder unconfirmed =
+                encoder.unconfirmedCount(shardCount * Protocol.MAX_SITE_COUNT);
+        for (int shard = 0; shard < shardCount; shard++) {
+            for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+                long position = positions[getSlot(shard, origin, UNCONFIRMED)];
+                if (position != LogPosition.START) {
+                    unconfirmed
+                            .next()
+                            .shard((short) shard)
+                            .origin((short) origin)
+                            .position(position);
+                }
+            }
+        }
+        unconfirmed.resetCountToIndex();
+    }
+
+    private void advanceSlot(int slot, long position) {
+        positions[slot] = Math.max(positions[slot], position);
+    }
+
+    private static int getSlot(int shard, int origin, int kind) {
+        return (shard * Protocol.MAX_SITE_COUNT + Objects.checkIndex(origin, Protocol.MAX_SITE_COUNT)) * KIND_COUNT
+                + kind;
+    }
+}

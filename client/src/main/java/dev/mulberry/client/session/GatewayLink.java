@@ -1,0 +1,211 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LogonAcceptedDecoder;
+import dev.mulberry.protocol.LogonEncoder;
+import dev.mulberry.protocol.LogoutDecoder;
+import dev.mulberry.protocol.LogoutEncoder;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one node: its logon, framing, heartbeats, and how long it has owed an answer. */
+final class GatewayLink implements Connector.Listener, FrameReader.Handler {
+    /** Receives the link's events. */
+    interface Owner {
+        void onLoggedOn(GatewayLink link, LogonDetails logon);
+
+        void onFrame(GatewayLink link, Frame frame);
+
+        void onFailed(GatewayLink link, MulberryException cause);
+    }
+
+    private static final long NOT_WAITING = Long.MIN_VALUE;
+    private static final int SILENT_INTERVALS_UNTIL_FAILURE = 2;
+
+    private final int nodeIndex;
+    private final SessionOptions options;
+    private final LongSupplier nanoClock;
+    private final Owner owner;
+    private final long heartbeatIntervalNanos;
+    private final FrameReader reader = new FrameReader();
+    private final FrameWriter writer = new FrameWriter();
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    private final Connector.Connection connection;
+
+    private @Nullable LogonDetails logon;
+    private boolean closed;
+    private boolean heartbeatOutstanding;
+    private long heartbeatSentNanos;
+    private long lastSentNanos;
+    private long lastReceivedNanos;
+    private long waitingSinceNanos;
+
+    GatewayLink(Connector connector, int nodeIndex, SessionOptions options, LongSupplier nanoClock, Owner owner) {
+        this.nodeIndex = nodeIndex;
+        this.options = options;
+        this.nanoClock = nanoClock;
+        this.owner = owner;
+        this.heartbeatIntervalNanos = options.getHeartbeatInterval().toNanos();
+        this.waitingSinceNanos = nanoClock.getAsLong();
+        this.connection = connector.openConnection(nodeIndex, this);
+    }
+
+    int getNodeIndex() {
+        return nodeIndex;
+    }
+
+    /** Returns null until the node has accepted the logon. */
+    @Nullable
+    LogonDetails getLogon() {
+        return logon;
+    }
+
+    FrameWriter getWriter() {
+        return writer;
+    }
+
+    /** Returns how long the node has owed an answer and sent nothing. */
+    long getSilenceNanos(long nowNanos) {
+        return waitingSinceNanos == NOT_WAITING ? 0 : nowNanos - waitingSinceNanos;
+    }
+
+    boolean isWaiting() {
+        return waitingSinceNanos != NOT_WAITING;
+    }
+
+    /** Returns how long the outstanding heartbeat has gone unanswered, or 0 if there is none. */
+    long getHeartbeatAgeNanos(long nowNanos) {
+        return heartbeatOutstanding ? nowNanos - heartbeatSentNanos : 0;
+    }
+
+    boolean hasRespondedSince(long timeNanos) {
+        return logon != null && lastReceivedNanos >= timeNanos;
+    }
+
+    void expectAnswer(long nowNanos) {
+        if (waitingSinceNanos == NOT_WAITING) {
+            waitingSinceNanos = nowNanos;
+        }
+    }
+
+    /** Asks for an immediate echo, which tells a silent node from a slow shard. At most one is outstanding. */
+    void sendHeartbeat(long nowNanos) {
+        if (logon != null && !heartbeatOutstanding) {
+            heartbeatOutstanding = true;
+            heartbeatSentNanos = nowNanos;
+            writer.endFrame(writer.beginFrame(heartbeat).sequence(nowNanos));
+            expectAnswer(nowNanos);
+        }
+    }
+
+    /** Sends what has been written, keeps the connection alive, and returns the next deadline. */
+    long poll(long nowNanos) {
+        long failureNanos = SILENT_INTERVALS_UNTIL_FAILURE * heartbeatIntervalNanos;
+        if (getSilenceNanos(nowNanos) >= failureNanos) {
+            onClosed(new MulberryException(
+                    Reason.HEARTBEAT_TIMEOUT, "no answer for " + TimeUnit.NANOSECONDS.toMillis(failureNanos) + " ms"));
+            return nowNanos;
+        }
+        if (nowNanos - lastSentNanos >= heartbeatIntervalNanos && writer.getLength() == 0) {
+            sendHeartbeat(nowNanos);
+        }
+        flushFrames(nowNanos);
+        return logon == null || heartbeatOutstanding
+                ? waitingSinceNanos + failureNanos
+                : lastSentNanos + heartbeatIntervalNanos;
+    }
+
+    /** Tells the node that the application ended the session, and closes the connection. */
+    void logOut() {
+        if (logon != null) {
+            writer.endFrame(
+                    writer.beginFrame(new LogoutEncoder()).reason(Reason.NONE).detail(""));
+            flushFrames(nanoClock.getAsLong());
+        }
+        close();
+    }
+
+    /** Closes the connection without notifying the owner. */
+    void close() {
+        if (!closed) {
+            closed = true;
+            connection.close();
+        }
+    }
+
+    @Override
+    public void onConnected() {
+        writer.endFrame(writer.beginFrame(new LogonEncoder())
+                .protocolVersion(Protocol.VERSION)
+                .heartbeatIntervalMillis((int) options.getHeartbeatInterval().toMillis())
+                .account(options.getAccount())
+                .secret(options.getSecret()));
+        flushFrames(nanoClock.getAsLong());
+    }
+
+    @Override
+    public void onBytes(DirectBuffer buffer, int offset, int length) {
+        lastReceivedNanos = nanoClock.getAsLong();
+        if (logon != null) {
+            waitingSinceNanos = NOT_WAITING;
+            heartbeatOutstanding = false;
+        }
+        try {
+            reader.read(buffer, offset, length, this);
+        } catch (MalformedFrameException e) {
+            onClosed(new MulberryException(
+                    Reason.PROTOCOL_VIOLATION, "the node sent an invalid frame: " + e.getMessage(), e));
+        }
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+        if (closed) {
+            return;
+        }
+        switch (frame.getTemplateId()) {
+            case LogonAcceptedDecoder.TEMPLATE_ID -> {
+                LogonAcceptedDecoder accepted = frame.decode(new LogonAcceptedDecoder());
+                logon = new LogonDetails(
+                        accepted.accountId(),
+                        accepted.role(),
+                        accepted.nodeId(),
+                        accepted.siteCount(),
+                        accepted.shardCount());
+                waitingSinceNanos = NOT_WAITING;
+                owner.onLoggedOn(this, logon);
+            }
+            case LogoutDecoder.TEMPLATE_ID -> {
+                LogoutDecoder logout = frame.decode(new LogoutDecoder());
+                onClosed(new MulberryException(logout.reason(), logout.detail()));
+            }
+            default -> owner.onFrame(this, frame);
+        }
+    }
+
+    @Override
+    public void onClosed(MulberryException cause) {
+        if (!closed) {
+            close();
+            owner.onFailed(this, cause);
+        }
+    }
+
+    private void flushFrames(long nowNanos) {
+        if (writer.getLength() > 0 && !closed) {
+            connection.write(writer.getBuffer(), 0, writer.getLength());
+            writer.clear();
+            lastSentNanos = nowNanos;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.UnsubscribeDecoder;
+import dev.mulberry.protocol.UnsubscribeEncoder;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The queries that await an answer, and the open subscriptions. */
+final class PendingQueries {
+    private static final int MAX_QUERY_COUNT = 65_536;
+
+    /** Every answer starts with its queryId, which is all that this decoder reads. */
+    private final UnsubscribeDecoder queryIdDecoder = new UnsubscribeDecoder();
+
+    private final Map<Long, Query<?>> queriesById = new LinkedHashMap<>();
+
+    /** Holds the queries that can time out. Insertion order is expiry order. */
+    private final Map<Long, Long> expiryNanosById = new LinkedHashMap<>();
+
+    private final Cursors cursors;
+    private final Duration timeout;
+    private long lastQueryId;
+
+    PendingQueries(Cursors cursors, Duration timeout) {
+        this.cursors = cursors;
+        this.timeout = timeout;
+    }
+
+    boolean isAnswerExpected() {
+        return !expiryNanosById.isEmpty();
+    }
+
+    void addQuery(Query<?> query, @Nullable FrameWriter writer, long nowNanos) {
+        if (queriesById.size() >= MAX_QUERY_COUNT) {
+            query.getResult()
+                    .completeExceptionally(new MulberryException(
+                            Reason.OVERLOADED, "the session has " + MAX_QUERY_COUNT + " open queries"));
+            return;
+        }
+        long queryId = ++lastQueryId;
+        queriesById.put(queryId, query);
+        expiryNanosById.put(queryId, nowNanos + timeout.toNanos());
+        if (writer != null) {
+            query.encodeQuery(queryId, cursors, writer);
+        }
+    }
+
+    void resendQueries(FrameWriter writer) {
+        queriesById.forEach((queryId, query) -> query.encodeQuery(queryId, cursors, writer));
+    }
+
+    void onAnswer(Frame frame, FrameWriter writer) {
+        long queryId = frame.decode(queryIdDecoder).queryId();
+        Query<?> query = queriesById.get(queryId);
+        if (query == null) {
+            return;
+        }
+        if (!query.getResult().isDone()) {
+            query.onAnswer(frame, cursors);
+        } else if (query.isSubscription()) {
+            writer.endFrame(writer.beginFrame(new UnsubscribeEncoder()).queryId(queryId));
+        }
+        if (query.getResult().isDone()) {
+            removeQuery(queryId);
+        } else if (query.isSubscription()) {
+            expiryNanosById.remove(queryId);
+        }
+    }
+
+    void failQuery(long queryId, MulberryException cause) {
+        Query<?> query = removeQuery(queryId);
+        if (query != null) {
+            query.getResult().completeExceptionally(cause);
+        }
+    }
+
+    void failAllQueries(MulberryException cause) {
+        List.copyOf(queriesById.keySet()).forEach(queryId -> failQuery(queryId, cause));
+    }
+
+    /** Fails the queries that have timed out, and returns the next deadline. */
+    long poll(long nowNanos) {
+        while (!expiryNanosById.isEmpty()) {
+            Map.Entry<Long, Long> oldest = expiryNanosById.entrySet().iterator().next();
+            if (nowNanos < oldest.getValue()) {
+                return oldest.getValue();
+            }
+            failQuery(
+                    oldest.getKey(),
+                    new MulberryException(Reason.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms"));
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private @Nullable Query<?> removeQuery(long queryId) {
+        expiryNanosById.remove(queryId);
+        return queriesById.remove(queryId);
+    }
+}

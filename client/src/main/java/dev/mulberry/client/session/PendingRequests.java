@@ -1,0 +1,200 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that no report has answered yet. The first report proves that a request is logged, and the report stream
+ * delivers the rest, so nothing is kept after it.
+ *
+ * <p>An unlogged rejection covers only the copy that it answers. Once a copy has been lost with its connection, a
+ * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
+ */
+final class PendingRequests {
+    private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final class Entry {
+        final Request request;
+        final long expiryNanos;
+
+        /** A copy awaits its answer on the active link. */
+        boolean inFlight;
+
+        /** An earlier copy may have been executed. */
+        boolean uncertain;
+
+        /** Timestamp of the last repeated answer delivered, or 0. */
+        long repeatedThroughTimestamp;
+
+        Entry(Request request, long expiryNanos) {
+            this.request = request;
+            this.expiryNanos = expiryNanos;
+        }
+    }
+
+    private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
+    private final RequestEncoder encoder;
+    private final SessionOptions options;
+    private final SessionListener listener;
+    private long nextScanNanos;
+
+    PendingRequests(Cursors cursors, SessionOptions options, SessionListener listener) {
+        this.encoder = new RequestEncoder(cursors);
+        this.options = options;
+        this.listener = listener;
+    }
+
+    boolean isEmpty() {
+        return entriesById.isEmpty();
+    }
+
+    void addRequest(Request request, @Nullable FrameWriter writer, long nowNanos) {
+        Entry existing = entriesById.get(request.requestId());
+        if (existing != null) {
+            if (!existing.request.equals(request)) {
+                listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.request);
+            }
+            return;
+        }
+        if (entriesById.size() >= (request.isCancel() ? 2L : 1L) * options.getMaxPendingRequests()) {
+            listener.onRejected(
+                    request, Reason.OVERLOADED, "the session has " + entriesById.size() + " unanswered requests");
+            return;
+        }
+        if (entriesById.isEmpty()) {
+            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+        }
+        Entry entry = new Entry(request, nowNanos + options.getRequestTimeout().toNanos());
+        sendEntry(entry, writer);
+        entriesById.put(request.requestId(), entry);
+    }
+
+    /** Records a new report for {@code requestId}, and returns whether that request was pending. */
+    boolean onReport(long requestId) {
+        Entry entry = entriesById.get(requestId);
+        // A report for a mass cancel comes from one shard and says nothing about the others.
+        if (entry != null && !(entry.request instanceof MassCancel)) {
+            entriesById.remove(requestId);
+        }
+        return entry != null;
+    }
+
+    /** Returns whether a repeated answer is for a pending request that has not received it yet. */
+    boolean onRepeatedAnswer(long requestId, long timestamp, boolean terminal) {
+        Entry entry = entriesById.get(requestId);
+        if (entry == null || entry.request instanceof MassCancel || timestamp <= entry.repeatedThroughTimestamp) {
+            return false;
+        }
+        entry.repeatedThroughTimestamp = timestamp;
+        if (terminal) {
+            entriesById.remove(requestId);
+        }
+        return true;
+    }
+
+    void onMassCancelAccepted(long requestId) {
+        Entry entry = entriesById.remove(requestId);
+        if (entry != null) {
+            listener.onMassCancelAccepted(entry.request);
+        }
+    }
+
+    void onRejected(long requestId, Reason reason, String detail) {
+        Entry entry = entriesById.get(requestId);
+        if (entry == null) {
+            return;
+        }
+        entry.inFlight = false;
+        if (appliesToEveryCopy(reason)) {
+            entry.uncertain = false;
+        }
+        boolean retry = Protocol.isTransient(reason) && (entry.uncertain || entry.request.isCancel());
+        if (!retry) {
+            abandonEntry(entry, reason, detail);
+        }
+    }
+
+    void onDisconnected() {
+        for (Entry entry : entriesById.values()) {
+            entry.uncertain |= entry.inFlight;
+            entry.inFlight = false;
+        }
+    }
+
+    /** Sends, in id order, every request that has no copy in flight. */
+    void resendRequests(@Nullable FrameWriter writer) {
+        if (writer != null) {
+            selectEntries(entry -> !entry.inFlight).forEach(entry -> sendEntry(entry, writer));
+        }
+    }
+
+    void abandonRequests(Predicate<Request> filter, String detail) {
+        selectEntries(entry -> filter.test(entry.request))
+                .forEach(entry -> abandonEntry(entry, Reason.UNAVAILABLE, detail));
+    }
+
+    /** Expires and retries requests, and returns the next deadline. */
+    long poll(@Nullable FrameWriter writer, long nowNanos) {
+        if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
+            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
+                abandonEntry(
+                        expired,
+                        Reason.UNAVAILABLE,
+                        "no answer within " + options.getRequestTimeout().toMillis() + " ms");
+            }
+            resendRequests(writer);
+        }
+        return entriesById.isEmpty() ? Long.MAX_VALUE : nextScanNanos;
+    }
+
+    private static boolean isExpired(Entry entry, long nowNanos) {
+        return nowNanos >= entry.expiryNanos && (!entry.request.isCancel() || entry.repeatedThroughTimestamp != 0);
+    }
+
+    private void sendEntry(Entry entry, @Nullable FrameWriter writer) {
+        if (writer != null) {
+            encoder.encodeRequest(entry.request, writer);
+            entry.inFlight = true;
+        }
+    }
+
+    private void abandonEntry(Entry entry, Reason reason, String detail) {
+        if (entriesById.remove(entry.request.requestId()) == null || entry.repeatedThroughTimestamp != 0) {
+            return;
+        }
+        if ((entry.uncertain || entry.inFlight) && reason != Reason.OUTCOME_UNKNOWN) {
+            listener.onRejected(
+                    entry.request,
+                    Reason.OUTCOME_UNKNOWN,
+                    "the request may have been executed (" + reason + ": " + detail + ")");
+        } else {
+            listener.onRejected(entry.request, reason, detail);
+        }
+    }
+
+    /** Returns a sorted copy, so that a listener may add requests while the caller iterates. */
+    private List<Entry> selectEntries(Predicate<Entry> filter) {
+        return entriesById.values().stream()
+                .filter(filter)
+                .sorted(Comparator.comparingLong(entry -> entry.request.requestId()))
+                .toList();
+    }
+
+    /** Returns whether {@code reason} depends only on the request, so that no earlier copy can have been accepted. */
+    private static boolean appliesToEveryCopy(Reason reason) {
+        return switch (reason) {
+            case MALFORMED_MESSAGE, INVALID_PRICE, INVALID_QUANTITY, INVALID_ARGUMENT, NOT_PERMITTED -> true;
+            default -> false;
+        };
+    }
+}

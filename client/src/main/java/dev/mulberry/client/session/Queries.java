@@ -1,0 +1,249 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.client.model.HistoryPage;
+import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.PostingQuota;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.CommandBody;
+import dev.mulberry.protocol.DigestDecoder;
+import dev.mulberry.protocol.DigestQueryEncoder;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HistoryPageDecoder;
+import dev.mulberry.protocol.HistoryQueryEncoder;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentListDecoder;
+import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.QuotaDecoder;
+import dev.mulberry.protocol.QuotaQueryEncoder;
+import dev.mulberry.protocol.RequestStatusDecoder;
+import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import dev.mulberry.protocol.ShardLeadersDecoder;
+import dev.mulberry.protocol.ShardLeadersQueryEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Creates each kind of {@link Query}: its message, and the decoding of its answer. */
+public final class Queries {
+    /** One page of instruments, and the number that the venue has. */
+    public record InstrumentPage(List<Instrument> instruments, int instrumentCount) {}
+
+    private Queries() {}
+
+    /** Looks up {@code symbol} or, if it is empty, lists the instruments from {@code firstInstrumentId}. */
+    public static Query<InstrumentPage> readInstruments(String symbol, int firstInstrumentId) {
+        return new Query<>() {
+            @Override
+            void encodeQuery(long queryId, Cursors cursors, FrameWriter writer) {
+                writer.endFrame(writer.beginFrame(new InstrumentQueryEncoder())
+                        .queryId(queryId)
+                        .firstInstrumentId(firstInstrumentId)
+                        .symbol(symbol));
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                InstrumentListDecoder list = frame.decode(new InstrumentListDecoder());
+                List<Instrument> instruments = new ArrayList<>();
+                list.instruments()
+                        .forEach(row -> instruments.add(new Instrument(row.instrumentId(), row.symbol(), row.shard())));
+                getResult().complete(new InstrumentPage(instruments, list.instrumentCount()));
+            }
+        };
+    }
+
+    public static Query<Book> readBook(Instrument instrument, int depth) {
+        return new BookQuery<>(instrument, depth, 0) {
+            @Override
+            void onBook(Book book) {
+                getResult().complete(book);
+            }
+        };
+    }
+
+    public static Query<Void> subscribeToBook(
+            Instrument instrument, int depth, Duration updateInterval, Consumer<Book> consumer) {
+        return new BookQuery<>(instrument, depth, Math.max(1, Math.toIntExact(updateInterval.toMillis()))) {
+            @Override
+            void onBook(Book book) {
+                consumer.accept(book);
+            }
+        };
+    }
+
+    public static Query<List<Report>> readRequestStatus(Instrument instrument, long requestId) {
+        return new ShardQuery<>(instrument.shard()) {
+            private final List<Report> reports = new ArrayList<>();
+
+            @Override
+            MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
+                reports.clear();
+                return writer.beginFrame(new RequestStatusQueryEncoder())
+                        .queryId(queryId)
+                        .instrumentId(instrument.id())
+                        .putCursor(seen.a(), seen.b(), seen.c())
+                        .requestId(requestId);
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                RequestStatusDecoder status = frame.decode(new RequestStatusDecoder());
+                observeCursor(cursors, status::cursor);
+                DirectBuffer frames = new UnsafeBuffer();
+                status.wrapReports(frames);
+                new FrameReader()
+                        .read(
+                                frames,
+                                0,
+                                frames.capacity(),
+                                inner -> reports.add(Report.copyOf(inner.decode(new ExecutionReportDecoder()))));
+                if (status.last() == BooleanType.TRUE) {
+                    getResult().complete(List.copyOf(reports));
+                }
+            }
+        };
+    }
+
+    public static Query<List<PostingQuota>> readQuota(Instrument instrument) {
+        return new ShardQuery<>(instrument.shard()) {
+            private final List<PostingQuota> postings = new ArrayList<>();
+
+            @Override
+            MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
+                postings.clear();
+                return writer.beginFrame(new QuotaQueryEncoder())
+                        .queryId(queryId)
+                        .instrumentId(instrument.id())
+                        .putCursor(seen.a(), seen.b(), seen.c());
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                QuotaDecoder quota = frame.decode(new QuotaDecoder());
+                observeCursor(cursors, quota::cursor);
+                quota.postings().forEach(row -> postings.add(decodePosting(row)));
+                if (quota.last() == BooleanType.TRUE) {
+                    getResult().complete(List.copyOf(postings));
+                }
+            }
+        };
+    }
+
+    public static Query<HistoryPage> readHistory(HistoryQuery query) {
+        return new ShardQuery<>(query.shard()) {
+            @Override
+            MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
+                Cursor after = query.after();
+                return writer.beginFrame(new HistoryQueryEncoder())
+                        .queryId(queryId)
+                        .shard((short) query.shard())
+                        .instrumentId(query.instrumentId())
+                        .putCursor(seen.a(), seen.b(), seen.c())
+                        .view(query.view())
+                        .putAfter(after.a(), after.b(), after.c())
+                        .maxEventCount(query.maxEventCount());
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                HistoryPageDecoder page = frame.decode(new HistoryPageDecoder());
+                List<HistoryPage.Event> events = new ArrayList<>();
+                for (HistoryPageDecoder.EventsDecoder row : page.events()) {
+                    EventId eventId = new EventId(query.shard(), row.origin(), row.position());
+                    events.add(new HistoryPage.Event(eventId, row.timestamp(), row.eventType(), row.fields()));
+                }
+                Cursor nextCursor = observeCursor(cursors, page::nextCursor);
+                getResult()
+                        .complete(new HistoryPage(
+                                List.copyOf(events),
+                                nextCursor,
+                                page.frontier(),
+                                page.endReached() == BooleanType.TRUE));
+            }
+        };
+    }
+
+    /** Reads the digest through {@code throughTimestamp}, or through the frontier if that is 0. */
+    public static Query<HistoryDigest> readDigest(int shard, long throughTimestamp) {
+        return new ShardQuery<>(shard) {
+            @Override
+            MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
+                return writer.beginFrame(new DigestQueryEncoder())
+                        .queryId(queryId)
+                        .shard((short) shard)
+                        .throughTimestamp(throughTimestamp);
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                DigestDecoder digest = frame.decode(new DigestDecoder());
+                getResult()
+                        .complete(new HistoryDigest(
+                                shard,
+                                digest.throughTimestamp(),
+                                readCursor(digest::cursor),
+                                digest.digest(),
+                                readCursor(digest::liveCursor)));
+            }
+        };
+    }
+
+    /** Reads the leader's node id for each shard that has one. */
+    public static Query<Map<Integer, Integer>> readShardLeaders() {
+        return new Query<>() {
+            @Override
+            void encodeQuery(long queryId, Cursors cursors, FrameWriter writer) {
+                writer.endFrame(
+                        writer.beginFrame(new ShardLeadersQueryEncoder()).queryId(queryId));
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                Map<Integer, Integer> leaders = new TreeMap<>();
+                for (ShardLeadersDecoder.LeadersDecoder row :
+                        frame.decode(new ShardLeadersDecoder()).leaders()) {
+                    if (row.nodeId() != 0) {
+                        leaders.put((int) row.shard(), row.nodeId());
+                    }
+                }
+                getResult().complete(leaders);
+            }
+        };
+    }
+
+    public static Query<String> runOperatorCommand(String command, List<List<String>> rows) {
+        return new OperatorQuery(command, CommandBody.encodeRows(rows));
+    }
+
+    private static PostingQuota decodePosting(QuotaDecoder.PostingsDecoder row) {
+        return new PostingQuota(
+                row.accountId(),
+                row.requestId(),
+                row.homeSite(),
+                row.side(),
+                row.state(),
+                row.price(),
+                row.issued(),
+                row.filled(),
+                row.retired(),
+                List.of(row.shares(0), row.shares(1), row.shares(2)),
+                List.of(row.reserves(0), row.reserves(1), row.reserves(2)),
+                row.inFlight(),
+                row.inDoubt(),
+                row.stranded());
+    }
+}

@@ -1,0 +1,116 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.ConfirmationDecoder;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.LogClosedDecoder;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.StreamPositionsDecoder;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Turns the gateway's at-least-once reports and confirmations into exactly-once listener calls. */
+final class ReportStream {
+    private final ExecutionReportDecoder report = new ExecutionReportDecoder();
+    private final ConfirmationDecoder confirmation = new ConfirmationDecoder();
+    private final StreamPositionsDecoder positions = new StreamPositionsDecoder();
+    private final Set<EventId> incompleteEvents = new HashSet<>();
+    private final Cursors cursors;
+    private final PendingRequests requests;
+    private final SessionListener listener;
+
+    ReportStream(Cursors cursors, PendingRequests requests, SessionListener listener) {
+        this.cursors = cursors;
+        this.requests = requests;
+        this.listener = listener;
+    }
+
+    void onReport(Frame frame, LogonDetails logon) {
+        frame.decode(report);
+        int shard = report.shard();
+        int origin = report.origin();
+        long position = report.position();
+        boolean repeated = report.flags().duplicate();
+        if (!acceptReport(repeated)) {
+            return;
+        }
+        cursors.advanceSeen(shard, origin, position);
+        boolean fill = report.reportType() == ReportType.FILL;
+        boolean remote = origin != logon.getSite();
+        if (fill && !remote && logon.siteCount() > 1) {
+            cursors.addUnconfirmed(shard, origin, position);
+        }
+        if (repeated) {
+            listener.onRepeatedAnswer(Report.copyOf(report));
+        } else {
+            listener.onEncodedReport(report);
+        }
+        if (fill && remote) {
+            confirmThrough(shard, origin, position);
+        }
+    }
+
+    void onConfirmation(Frame frame) {
+        frame.decode(confirmation);
+        confirmThrough(confirmation.shard(), confirmation.origin(), confirmation.position());
+    }
+
+    void onStreamPositions(Frame frame) {
+        for (StreamPositionsDecoder.CursorsDecoder cursor :
+                frame.decode(positions).cursors()) {
+            for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+                cursors.advanceDelivered(cursor.shard(), origin, cursor.cursor(origin));
+            }
+        }
+    }
+
+    void onLogClosed(Frame frame) {
+        LogClosedDecoder closed = frame.decode(new LogClosedDecoder());
+        cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
+        confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
+        listener.onHistoryLost(new EventId(closed.shard(), closed.origin(), closed.lastPosition()));
+    }
+
+    /** Records the current report and returns whether the listener has yet to see it. */
+    private boolean acceptReport(boolean repeated) {
+        long position = report.position();
+        if (position == LogPosition.START) {
+            // A cancel accepted without a timestamp has no position, so only its pending request deduplicates it.
+            return requests.onReport(report.requestId());
+        }
+        boolean delivered = cursors.isDelivered(report.shard(), report.origin(), position);
+        if (repeated) {
+            // The stream will bring an answer that it has not passed yet.
+            return delivered
+                    && requests.onRepeatedAnswer(
+                            report.requestId(),
+                            report.timestamp(),
+                            report.flags().terminal());
+        }
+        if (delivered) {
+            return false;
+        }
+        if (report.flags().continued()) {
+            // The cursor passes an event only with its last report, so a reconnection in between repeats the first.
+            return incompleteEvents.add(new EventId(report.shard(), report.origin(), position));
+        }
+        if (!incompleteEvents.isEmpty()) {
+            incompleteEvents.remove(new EventId(report.shard(), report.origin(), position));
+        }
+        cursors.advanceDelivered(report.shard(), report.origin(), position);
+        if (!report.flags().maker()) {
+            requests.onReport(report.requestId());
+        }
+        return true;
+    }
+
+    private void confirmThrough(int shard, int origin, long position) {
+        cursors.confirmThrough(shard, origin, position);
+        listener.onConfirmed(shard, origin, position);
+    }
+}

@@ -1,0 +1,214 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.ConfirmationDecoder;
+import dev.mulberry.protocol.DigestDecoder;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HistoryPageDecoder;
+import dev.mulberry.protocol.InstrumentListDecoder;
+import dev.mulberry.protocol.LogClosedDecoder;
+import dev.mulberry.protocol.MassCancelAcceptedDecoder;
+import dev.mulberry.protocol.OperatorResponseDecoder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.QueryRejectedDecoder;
+import dev.mulberry.protocol.QuotaDecoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestRejectedDecoder;
+import dev.mulberry.protocol.RequestStatusDecoder;
+import dev.mulberry.protocol.ShardLeadersDecoder;
+import dev.mulberry.protocol.StreamPositionsDecoder;
+import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One account's session, without I/O. It survives the failure of any node: it moves to another node of the same site,
+ * resumes the report stream from its cursors, and resends what is unanswered.
+ *
+ * <p>One thread makes all calls, the {@link Connector.Listener} calls included. After each batch of calls, and at the
+ * deadline that it returns, that thread calls {@link #poll}, which is the only method that writes requests to a connection.
+ */
+public final class SessionCore {
+    private static final String CLOSED_DETAIL = "the session is closed";
+
+    private final SessionOptions options;
+    private final SessionListener listener;
+    private final LongSupplier nanoClock;
+    private final RandomGenerator random;
+    private final Cursors cursors;
+    private final PendingRequests requests;
+    private final PendingQueries queries;
+    private final ReportStream reports;
+    private final long connectDeadlineNanos;
+
+    private SiteLinks links;
+    private @Nullable LogonDetails logon;
+    private boolean closed;
+
+    public SessionCore(
+            Connector connector,
+            SessionOptions options,
+            SessionListener listener,
+            LongSupplier nanoClock,
+            RandomGenerator random) {
+        this.options = options;
+        this.listener = listener;
+        this.nanoClock = nanoClock;
+        this.random = random;
+        this.cursors = options.getResumeToken().createCursors();
+        this.requests = new PendingRequests(cursors, options, listener);
+        this.queries = new PendingQueries(cursors, options.getRequestTimeout());
+        this.reports = new ReportStream(cursors, requests, listener);
+        this.connectDeadlineNanos =
+                nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
+        this.links = new SiteLinks(connector, options, nanoClock, random, new LinkHandler());
+    }
+
+    /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
+    public void sendRequest(Request request) {
+        if (closed) {
+            listener.onRejected(request, Reason.UNAVAILABLE, CLOSED_DETAIL);
+        } else {
+            requests.addRequest(request, links.getWriter(), nanoClock.getAsLong());
+        }
+    }
+
+    /** Sends {@code query} now or after the next logon. Its answer goes to {@link Query#getResult}. */
+    public void sendQuery(Query<?> query) {
+        if (closed) {
+            query.getResult().completeExceptionally(new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL));
+        } else {
+            queries.addQuery(query, links.getWriter(), nanoClock.getAsLong());
+        }
+    }
+
+    /**
+     * Continues the session at another site. Cancels and queries follow it. Other unanswered requests end as {@code
+     * OUTCOME_UNKNOWN}, because the new site cannot tell whether the old one executed them.
+     */
+    public void moveToSite(Connector connector, MovePolicy policy) {
+        if (closed) {
+            return;
+        }
+        links.close(/* logOut= */ false);
+        links = new SiteLinks(connector, options, nanoClock, random, new LinkHandler());
+        if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
+            cursors.clearSeen();
+        }
+        requests.onDisconnected();
+        requests.abandonRequests(request -> !request.isCancel(), "the session moved to another site");
+    }
+
+    /** Returns a token that covers every report delivered so far, including one that the listener is handling. */
+    public ResumeToken getResumeToken() {
+        return cursors.createToken();
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Runs timers and flushes output. Returns the time on {@code nanoClock} by which to call again. */
+    public long poll() {
+        long nowNanos = nanoClock.getAsLong();
+        if (logon == null && !closed && nowNanos >= connectDeadlineNanos) {
+            MulberryException lastFailure = links.getLastFailure();
+            String detail = "no node accepted a logon within "
+                    + options.getConnectTimeout().toMillis() + " ms"
+                    + (lastFailure == null ? "" : "; last failure: " + lastFailure.getMessage());
+            closeSession(new MulberryException(Reason.UNAVAILABLE, detail, lastFailure));
+        }
+        long deadlineNanos = Math.min(queries.poll(nowNanos), requests.poll(links.getWriter(), nowNanos));
+        deadlineNanos =
+                Math.min(deadlineNanos, links.poll(nowNanos, !requests.isEmpty() || queries.isAnswerExpected()));
+        return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
+    }
+
+    /** Logs out. Requests that were sent and not answered end as {@code OUTCOME_UNKNOWN}. */
+    public void close() {
+        closeSession(null);
+    }
+
+    private void closeSession(@Nullable MulberryException cause) {
+        if (!closed) {
+            closed = true;
+            links.close(/* logOut= */ cause == null);
+            requests.abandonRequests(request -> true, CLOSED_DETAIL);
+            queries.failAllQueries(cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL));
+            listener.onClosed(cause);
+        }
+    }
+
+    private final class LinkHandler implements SiteLinks.Handler {
+        private final RequestRejectedDecoder requestRejected = new RequestRejectedDecoder();
+
+        @Override
+        public void onActivated(LogonDetails newLogon, FrameWriter writer) {
+            logon = newLogon;
+            if (newLogon.role() != AccountRole.OPERATOR || options.isDropCopy()) {
+                SubscribeReportsEncoder subscription = writer.beginFrame(new SubscribeReportsEncoder())
+                        .cancelOnDisconnectMillis(
+                                (int) options.getCancelOnDisconnect().toMillis())
+                        .dropCopy(Protocol.encodeBoolean(options.isDropCopy()));
+                cursors.encodeSubscription(subscription, newLogon.shardCount());
+                writer.endFrame(subscription);
+            }
+            requests.resendRequests(writer);
+            queries.resendQueries(writer);
+            listener.onConnected(newLogon);
+        }
+
+        @Override
+        public void onDeactivated(MulberryException cause) {
+            requests.onDisconnected();
+            listener.onDisconnected(cause);
+        }
+
+        @Override
+        public void onPermanentFailure(MulberryException cause) {
+            closeSession(cause);
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            switch (frame.getTemplateId()) {
+                case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));
+                case ConfirmationDecoder.TEMPLATE_ID -> reports.onConfirmation(frame);
+                case StreamPositionsDecoder.TEMPLATE_ID -> reports.onStreamPositions(frame);
+                case LogClosedDecoder.TEMPLATE_ID -> reports.onLogClosed(frame);
+                case RequestRejectedDecoder.TEMPLATE_ID -> {
+                    frame.decode(requestRejected);
+                    requests.onRejected(
+                            requestRejected.requestId(), requestRejected.reason(), requestRejected.detail());
+                }
+                case MassCancelAcceptedDecoder.TEMPLATE_ID ->
+                    requests.onMassCancelAccepted(
+                            frame.decode(new MassCancelAcceptedDecoder()).requestId());
+                case QueryRejectedDecoder.TEMPLATE_ID -> {
+                    QueryRejectedDecoder rejected = frame.decode(new QueryRejectedDecoder());
+                    queries.failQuery(rejected.queryId(), new MulberryException(rejected.reason(), rejected.detail()));
+                }
+                case BookDecoder.TEMPLATE_ID,
+                        DigestDecoder.TEMPLATE_ID,
+                        HistoryPageDecoder.TEMPLATE_ID,
+                        InstrumentListDecoder.TEMPLATE_ID,
+                        OperatorResponseDecoder.TEMPLATE_ID,
+                        QuotaDecoder.TEMPLATE_ID,
+                        RequestStatusDecoder.TEMPLATE_ID,
+                        ShardLeadersDecoder.TEMPLATE_ID ->
+                    queries.onAnswer(frame, Objects.requireNonNull(links.getWriter()));
+                default -> {
+                    // A heartbeat echo, whose arrival the link has recorded, or a message of a newer schema.
+                }
+            }
+        }
+    }
+}

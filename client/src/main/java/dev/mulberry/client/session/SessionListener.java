@@ -1,0 +1,56 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives everything that happens to an account, in order, on the session's event loop. Methods must not block.
+ *
+ * <p>Each report arrives exactly once, across any number of reconnections.
+ */
+public interface SessionListener {
+    /** Ignores everything, for callers that use only futures. */
+    SessionListener NONE = new SessionListener() {};
+
+    default void onReport(Report report) {}
+
+    /** Override this instead of {@link #onReport} to allocate nothing. {@code report} is valid only during the call. */
+    default void onEncodedReport(ExecutionReportDecoder report) {
+        onReport(Report.copyOf(report));
+    }
+
+    /**
+     * Repeats the earlier answer to a request id that was used before, such as by a previous run of the application. The
+     * report is not new: do not book its fill again.
+     */
+    default void onRepeatedAnswer(Report report) {}
+
+    /** Reports that every fill received from this origin log, up to {@code position}, now survives the loss of a site. */
+    default void onConfirmed(int shard, int origin, long position) {}
+
+    /**
+     * Reports that the session gave up on {@code request} without a report. With {@code OUTCOME_UNKNOWN} it may have been
+     * executed, in which case its reports still arrive; with any other reason it changed nothing.
+     */
+    default void onRejected(Request request, Reason reason, String detail) {}
+
+    default void onMassCancelAccepted(Request request) {}
+
+    /** Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void. */
+    default void onHistoryLost(EventId lastSurvivor) {}
+
+    /** Reports the first logon, and each move to another node. */
+    default void onConnected(LogonDetails logon) {}
+
+    /** Reports a lost connection. The session reconnects and resends its requests by itself. */
+    default void onDisconnected(MulberryException cause) {}
+
+    /** Reports the end of the session; {@code cause} is null if the application closed it. */
+    default void onClosed(@Nullable MulberryException cause) {}
+}

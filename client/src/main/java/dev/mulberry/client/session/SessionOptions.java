@@ -1,0 +1,148 @@
+package dev.mulberry.client.session;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The immutable settings of one session. Start with {@link #of}; each {@code with} method returns a changed copy. */
+public final class SessionOptions {
+    private final String account;
+    private final Supplier<String> secretSupplier;
+    private Duration cancelOnDisconnect = Duration.ZERO;
+    private boolean dropCopy;
+    private ResumeToken resumeToken = ResumeToken.PRESENT;
+    private boolean standbyConnection = true;
+    private Duration heartbeatInterval = Duration.ofSeconds(5);
+    private Duration failoverTimeout = Duration.ofMillis(200);
+    private Duration connectTimeout = Duration.ofSeconds(30);
+    private Duration requestTimeout = Duration.ofSeconds(30);
+    private int maxPendingRequests = 65_536;
+
+    private SessionOptions(String account, Supplier<String> secretSupplier) {
+        this.account = account;
+        this.secretSupplier = secretSupplier;
+    }
+
+    public static SessionOptions of(String account, String secret) {
+        return new SessionOptions(account, () -> secret);
+    }
+
+    /** Reads the secret at every logon, so that the session outlives a rotation. */
+    public static SessionOptions of(String account, Supplier<String> secretSupplier) {
+        return new SessionOptions(account, secretSupplier);
+    }
+
+    /** Has the site cancel everything of the account once it has had no session for {@code delay}. Default: never. */
+    public SessionOptions withCancelOnDisconnect(Duration delay) {
+        return copyWith(copy -> copy.cancelOnDisconnect = requireMillis("cancelOnDisconnect", delay));
+    }
+
+    /** Receives the reports of every account. Operators only. */
+    public SessionOptions withDropCopy() {
+        return copyWith(copy -> copy.dropCopy = true);
+    }
+
+    /** Sets where the report stream starts. Default: {@link ResumeToken#PRESENT}. */
+    public SessionOptions withResumeToken(ResumeToken token) {
+        return copyWith(copy -> copy.resumeToken = token);
+    }
+
+    /** Sets whether to keep an idle connection to a second node, which saves a TLS handshake in a failover. Default: true. */
+    public SessionOptions withStandbyConnection(boolean enabled) {
+        return copyWith(copy -> copy.standbyConnection = enabled);
+    }
+
+    /** Sets how often an idle connection is checked. Default: 5 s. */
+    public SessionOptions withHeartbeatInterval(Duration interval) {
+        return copyWith(copy -> copy.heartbeatInterval = requireMillis("heartbeatInterval", interval));
+    }
+
+    /** Sets how long a node that owes an answer may be silent. Use at least four round trips. Default: 200 ms. */
+    public SessionOptions withFailoverTimeout(Duration timeout) {
+        return copyWith(copy -> copy.failoverTimeout = requireMillis("failoverTimeout", timeout));
+    }
+
+    /** Sets how long the first logon may take. Later reconnections never give up. Default: 30 s. */
+    public SessionOptions withConnectTimeout(Duration timeout) {
+        return copyWith(copy -> copy.connectTimeout = requireMillis("connectTimeout", timeout));
+    }
+
+    /** Sets how long an unanswered query or request is retried. Cancels are retried without limit. Default: 30 s. */
+    public SessionOptions withRequestTimeout(Duration timeout) {
+        return copyWith(copy -> copy.requestTimeout = requireMillis("requestTimeout", timeout));
+    }
+
+    /** Sets the number of unanswered requests at which more are {@code OVERLOADED}; twice that for cancels. Default: 65,536. */
+    public SessionOptions withMaxPendingRequests(int count) {
+        if (count < 1) {
+            throw new IllegalArgumentException("maxPendingRequests must be positive: " + count);
+        }
+        return copyWith(copy -> copy.maxPendingRequests = count);
+    }
+
+    public String getAccount() {
+        return account;
+    }
+
+    String getSecret() {
+        return secretSupplier.get();
+    }
+
+    Duration getCancelOnDisconnect() {
+        return cancelOnDisconnect;
+    }
+
+    boolean isDropCopy() {
+        return dropCopy;
+    }
+
+    ResumeToken getResumeToken() {
+        return resumeToken;
+    }
+
+    boolean hasStandbyConnection() {
+        return standbyConnection;
+    }
+
+    Duration getHeartbeatInterval() {
+        return heartbeatInterval;
+    }
+
+    Duration getFailoverTimeout() {
+        return failoverTimeout;
+    }
+
+    Duration getConnectTimeout() {
+        return connectTimeout;
+    }
+
+    Duration getRequestTimeout() {
+        return requestTimeout;
+    }
+
+    int getMaxPendingRequests() {
+        return maxPendingRequests;
+    }
+
+    private SessionOptions copyWith(Consumer<SessionOptions> change) {
+        SessionOptions copy = new SessionOptions(account, secretSupplier);
+        copy.cancelOnDisconnect = cancelOnDisconnect;
+        copy.dropCopy = dropCopy;
+        copy.resumeToken = resumeToken;
+        copy.standbyConnection = standbyConnection;
+        copy.heartbeatInterval = heartbeatInterval;
+        copy.failoverTimeout = failoverTimeout;
+        copy.connectTimeout = connectTimeout;
+        copy.requestTimeout = requestTimeout;
+        copy.maxPendingRequests = maxPendingRequests;
+        change.accept(copy);
+        return copy;
+    }
+
+    private static Duration requireMillis(String name, Duration duration) {
+        if (duration.toMillis() < 1 || duration.toMillis() > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException(name + " must be 1 to " + Integer.MAX_VALUE + " ms: " + duration);
+        }
+        return duration;
+    }
+}

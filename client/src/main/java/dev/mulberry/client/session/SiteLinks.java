@@ -1,0 +1,271 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a session connected to one site through an <em>active</em> link, which carries all traffic, and a <em>spare</em>
+ * link to another node.
+ *
+ * <p>A failed node moves a thousand sessions at once. A spare that is already logged on makes that move one message
+ * instead of a TLS handshake, and its replacement is opened seconds later at a random time.
+ *
+ * <p>Silence alone does not end the active link: the session moves only once the spare has answered during that silence.
+ * A stall of the client itself, or of the whole site, therefore causes no reconnections.
+ */
+final class SiteLinks implements GatewayLink.Owner {
+    /** Receives the events of the active link. */
+    interface Handler extends FrameReader.Handler {
+        void onActivated(LogonDetails logon, FrameWriter writer);
+
+        void onDeactivated(MulberryException cause);
+
+        /** Reports that reconnecting cannot help. */
+        void onPermanentFailure(MulberryException cause);
+    }
+
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_BACKOFF_DOUBLINGS = 5;
+    private static final long MIN_SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** One node's refusal may come from its own stale data or bad certificate, so this many nodes must agree. */
+    private static final int REFUSALS_UNTIL_FAILURE = 3;
+
+    private static final int UNKNOWN_SITE = -1;
+
+    private final Connector connector;
+    private final SessionOptions options;
+    private final LongSupplier nanoClock;
+    private final RandomGenerator random;
+    private final Handler handler;
+    private final long failoverTimeoutNanos;
+
+    /** The active link, or until it has logged on, the first candidate for that role. */
+    private @Nullable GatewayLink primary;
+
+    private @Nullable GatewayLink spare;
+    private @Nullable MulberryException lastFailure;
+    private boolean active;
+    private boolean closed;
+    private int site = UNKNOWN_SITE;
+    private int nextNodeIndex;
+    private int failureCount;
+    private int refusalCount;
+    private long primaryDueNanos;
+    private long spareDueNanos;
+    private long urgentSpareDueNanos;
+
+    SiteLinks(
+            Connector connector,
+            SessionOptions options,
+            LongSupplier nanoClock,
+            RandomGenerator random,
+            Handler handler) {
+        this.connector = connector;
+        this.options = options;
+        this.nanoClock = nanoClock;
+        this.random = random;
+        this.handler = handler;
+        this.failoverTimeoutNanos = options.getFailoverTimeout().toNanos();
+        this.nextNodeIndex = random.nextInt(connector.getNodeCount());
+        this.primaryDueNanos = nanoClock.getAsLong();
+        this.spareDueNanos = primaryDueNanos;
+        this.urgentSpareDueNanos = primaryDueNanos;
+    }
+
+    /** Returns the output of the active link, or null while there is none. */
+    @Nullable
+    FrameWriter getWriter() {
+        return active && primary != null ? primary.getWriter() : null;
+    }
+
+    @Nullable
+    MulberryException getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Opens, probes, switches and flushes the links, and returns the next deadline. */
+    long poll(long nowNanos, boolean answerExpected) {
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        if (primary == null) {
+            if (nowNanos < primaryDueNanos) {
+                return primaryDueNanos;
+            }
+            primary = openLink();
+        }
+        GatewayLink polledPrimary = primary;
+        if (answerExpected) {
+            polledPrimary.expectAnswer(nowNanos);
+        }
+        long deadlineNanos = maintainSpare(polledPrimary, nowNanos);
+        if (spare != null) {
+            deadlineNanos = Math.min(deadlineNanos, spare.poll(nowNanos));
+        }
+        deadlineNanos = Math.min(deadlineNanos, polledPrimary.poll(nowNanos));
+        return Math.min(deadlineNanos, failOverIfSilent(polledPrimary, nowNanos));
+    }
+
+    /** Closes both links. With {@code logOut}, the node learns that the session ended on purpose. */
+    void close(boolean logOut) {
+        closed = true;
+        active = false;
+        if (primary != null && logOut) {
+            primary.logOut();
+        } else if (primary != null) {
+            primary.close();
+        }
+        closeSpare();
+    }
+
+    @Override
+    public void onLoggedOn(GatewayLink link, LogonDetails logon) {
+        if (site != UNKNOWN_SITE && site != logon.getSite()) {
+            // Resending a request at another site could execute it twice.
+            handler.onPermanentFailure(new MulberryException(
+                    Reason.INVALID_ARGUMENT,
+                    "the node addresses belong to sites " + Protocol.formatSite(site) + " and "
+                            + Protocol.formatSite(logon.getSite()) + ", expected one site"));
+            return;
+        }
+        site = logon.getSite();
+        refusalCount = 0;
+        if (!active) {
+            if (link.equals(spare)) {
+                spare = primary;
+                primary = link;
+            }
+            activateLink(link, logon);
+        }
+    }
+
+    @Override
+    public void onFrame(GatewayLink link, Frame frame) {
+        if (active && link.equals(primary)) {
+            failureCount = 0;
+            handler.onFrame(frame);
+        }
+    }
+
+    @Override
+    public void onFailed(GatewayLink link, MulberryException cause) {
+        long nowNanos = nanoClock.getAsLong();
+        boolean refused = !Protocol.isTransient(cause.getReason());
+        boolean wasActive = active && link.equals(primary);
+        if (refused || refusalCount == 0) {
+            lastFailure = cause;
+        }
+        if (link.equals(primary)) {
+            active = false;
+            primary = spare;
+        }
+        spare = null;
+        primaryDueNanos = nowNanos + drawBackoffNanos();
+        urgentSpareDueNanos = primaryDueNanos;
+        spareDueNanos = nowNanos + random.nextLong(MIN_SPARE_DELAY_NANOS, MAX_SPARE_DELAY_NANOS);
+
+        if (wasActive) {
+            handler.onDeactivated(cause);
+        }
+        if (refused
+                && !active
+                && (isSessionFault(cause)
+                        || ++refusalCount >= Math.min(REFUSALS_UNTIL_FAILURE, connector.getNodeCount()))) {
+            handler.onPermanentFailure(cause);
+        } else if (wasActive && !closed && primary != null && primary.getLogon() != null) {
+            activateLink(primary, primary.getLogon());
+        }
+    }
+
+    /** Returns whether the session's own subscription was refused, which a successful logon elsewhere does not cure. */
+    private static boolean isSessionFault(MulberryException cause) {
+        return cause.getReason() == Reason.NOT_PERMITTED || cause.getReason() == Reason.HISTORY_EXPIRED;
+    }
+
+    private void activateLink(GatewayLink link, LogonDetails logon) {
+        active = true;
+        handler.onActivated(logon, link.getWriter());
+    }
+
+    /** Keeps a spare while one is configured or the primary is suspect, and probes both links of a suspect primary. */
+    private long maintainSpare(GatewayLink current, long nowNanos) {
+        long silenceNanos = current.getSilenceNanos(nowNanos);
+        boolean suspect = silenceNanos >= failoverTimeoutNanos / 2;
+        if (suspect) {
+            current.sendHeartbeat(nowNanos);
+        }
+        if (connector.getNodeCount() == 1 || (!suspect && !options.hasStandbyConnection())) {
+            closeSpare();
+        } else if (spare == null) {
+            // Without a standby, a slow shard must not cost a handshake: wait until the probe has gone unanswered too.
+            boolean urgent = silenceNanos >= failoverTimeoutNanos;
+            long dueNanos =
+                    urgent ? urgentSpareDueNanos : options.hasStandbyConnection() ? spareDueNanos : Long.MAX_VALUE;
+            if (nowNanos < dueNanos) {
+                return dueNanos;
+            }
+            spare = openLink();
+        } else if (suspect && !spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {
+            spare.sendHeartbeat(nowNanos);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long failOverIfSilent(GatewayLink current, long nowNanos) {
+        if (!current.isWaiting()) {
+            return Long.MAX_VALUE;
+        }
+        boolean probeExpired = current.getHeartbeatAgeNanos(nowNanos) >= failoverTimeoutNanos / 2
+                && current.getSilenceNanos(nowNanos) >= failoverTimeoutNanos;
+        if (probeExpired && spare != null && spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {
+            current.onClosed(new MulberryException(
+                    Reason.HEARTBEAT_TIMEOUT,
+                    "no answer for " + TimeUnit.NANOSECONDS.toMillis(current.getSilenceNanos(nowNanos))
+                            + " ms while another node answers"));
+            return nowNanos;
+        }
+        long untilSuspectNanos = getSuspectSinceNanos(current, nowNanos) - nowNanos;
+        return nowNanos + (untilSuspectNanos > 0 ? untilSuspectNanos : failoverTimeoutNanos / 4);
+    }
+
+    private long getSuspectSinceNanos(GatewayLink current, long nowNanos) {
+        return nowNanos - current.getSilenceNanos(nowNanos) + failoverTimeoutNanos / 2;
+    }
+
+    /** Tries every node once without delay, and then backs off exponentially with jitter. */
+    private long drawBackoffNanos() {
+        int completedRounds = ++failureCount / connector.getNodeCount();
+        if (completedRounds == 0) {
+            return 0;
+        }
+        long backoffNanos = MIN_BACKOFF_NANOS << Math.min(completedRounds - 1, MAX_BACKOFF_DOUBLINGS);
+        return random.nextLong(backoffNanos / 2, backoffNanos);
+    }
+
+    private GatewayLink openLink() {
+        int nodeIndex = nextNodeIndex;
+        if (primary != null && primary.getNodeIndex() == nodeIndex) {
+            nodeIndex = (nodeIndex + 1) % connector.getNodeCount();
+        }
+        nextNodeIndex = (nodeIndex + 1) % connector.getNodeCount();
+        return new GatewayLink(connector, nodeIndex, options, nanoClock, this);
+    }
+
+    private void closeSpare() {
+        if (spare != null) {
+            spare.close();
+            spare = null;
+        }
+    }
+}
