@@ -1,0 +1,215 @@
+package dev.mulberry.clock;
+
+import static dev.mulberry.clock.ClockCluster.MILLISECOND_NANOS;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClockMonitorTest {
+    private static final long[] SPREAD = {-300, 0, 300};
+    private static final long[] FAST = {300, 300, 300};
+    private static final long[] EXACT = {0, 0, 0};
+    private static final long[] SLOW = {-300, -300, -300};
+
+    private ClockCluster cluster;
+
+    @Test
+    void nodeWithoutReferenceTimeNeitherStampsNorImports() {
+        ClockGuard guard = new ClockCluster(EXACT, EXACT, EXACT).getNode("a1").guard;
+
+        assertThat(guard.readCheckedWallNanos()).isEqualTo(HybridTimestamp.UNSTAMPED);
+        assertThat(guard.getMaxImportTimestamp()).isEqualTo(HybridTimestamp.UNSTAMPED);
+        assertThat(guard.getStatus().source()).isEqualTo(ReferenceSource.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2_000, -2_000, 8 * 3_600_000})
+    void scenario27SteppedClockFailsAtOnceAndReturnsUnaided(long offsetMillis) {
+        startCluster(SPREAD, SPREAD, SPREAD);
+
+        cluster.getNode("a2").setOffsetMillis(offsetMillis);
+        assertFailingThroughout(ofSeconds(10), "a2");
+
+        cluster.getNode("a2").setOffsetMillis(0);
+        assertFailingThroughout(ofSeconds(10));
+    }
+
+    @Test
+    void scenario27DriftingClockStopsBeforeItIs500MillisecondsOff() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        assertSlewStopsOnly("b2");
+    }
+
+    @Test
+    void scenario27ClockThatIsFastAtStartUpNeverStamps() {
+        cluster = new ClockCluster(new long[] {2_000, 0, 300}, SPREAD, SPREAD);
+        for (int step = 0; step < 100; step++) {
+            cluster.advanceTime(Duration.ofMillis(10));
+            assertThat(cluster.getFailingNodes()).contains("a1");
+        }
+        assertFailingThroughout(ofSeconds(10), "a1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(chars = {'a', 'b', 'c'})
+    void scenario28LegalClocksStampThroughATenMinutePartition(char site) {
+        startCluster(FAST, SPREAD, SLOW);
+
+        cluster.isolateSite(site);
+        assertFailingThroughout(ofMinutes(10));
+        assertThat(cluster.getNode(site + "1").guard.getStatus().source()).isEqualTo(ReferenceSource.HOLDOVER);
+
+        cluster.healPartition();
+        assertFailingThroughout(ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 900, 2_000})
+    void scenario28LegalClocksStampThroughLinkLag(long lagMillis) {
+        startCluster(FAST, SPREAD, SLOW);
+        cluster.setReplyLagMillis(lagMillis);
+        assertFailingThroughout(ofMinutes(10));
+    }
+
+    @Test
+    void scenario29WrongClockInACutOffSiteStopsOnlyItsNode() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        cluster.isolateSite('c');
+        cluster.advanceTime(ofSeconds(5));
+
+        cluster.getNode("c2").setOffsetMillis(2_000);
+
+        assertFailingThroughout(ofMinutes(10), "c2");
+    }
+
+    @Test
+    void scenario29SlewInACutOffSiteIsDetectedAgainstTheSite() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        cluster.isolateSite('c');
+        cluster.advanceTime(ofSeconds(5));
+        assertSlewStopsOnly("c2");
+    }
+
+    @Test
+    void scenario30FastSiteStopsAloneThoughItHasMostNodes() {
+        startCluster(EXACT, SPREAD, new long[] {2_000, 2_000, 2_000, 2_000, 2_000, 2_000, 2_000});
+        assertFailingThroughout(ofSeconds(10), "c1", "c2", "c3", "c4", "c5", "c6", "c7");
+    }
+
+    @Test
+    void restartedNodeOfACutOffSiteTakesReferenceTimeFromItsSite() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        cluster.isolateSite('a');
+        cluster.getNode("a1").restartProcess();
+        cluster.getNode("a2").setOffsetMillis(2_000);
+        cluster.getNode("a2").restartProcess();
+        cluster.advanceTime(ofSeconds(2));
+
+        assertFailingThroughout(ofSeconds(10), "a2");
+    }
+
+    @Test
+    void twoAgreeingSitesStampIndefinitelyAndASiteThatStartsAloneDoesNot() {
+        cluster = new ClockCluster(FAST, SLOW, EXACT);
+        cluster.isolateSite('c');
+        cluster.advanceTime(Duration.ofHours(3));
+
+        assertThat(cluster.getFailingNodes()).containsExactly("c1", "c2", "c3");
+        assertThat(cluster.getNode("a1").guard.getStatus().source()).isEqualTo(ReferenceSource.TWO_SITES);
+    }
+
+    @Test
+    void twoSitesThatDisagreeGiveNoReferenceTime() {
+        cluster = new ClockCluster(EXACT, new long[] {2_000, 2_000, 2_000}, EXACT);
+        cluster.isolateSite('c');
+        cluster.advanceTime(ofSeconds(10));
+
+        assertThat(cluster.getFailingNodes()).hasSize(9);
+    }
+
+    @Test
+    void holdoverEndsWhenOffsetAndUncertaintyExceedTheLimit() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        cluster.isolateSite('c');
+
+        cluster.advanceTime(ofMinutes(50));
+        assertThat(cluster.getFailingNodes()).isEmpty();
+        cluster.advanceTime(ofMinutes(10));
+        assertThat(cluster.getFailingNodes()).containsExactly("c1", "c3");
+    }
+
+    @Test
+    void stepOfTheMedianClockOfAOneSiteClusterStopsOnlyThatNode() {
+        startCluster(SPREAD);
+        cluster.getNode("a2").setOffsetMillis(2_000);
+        assertFailingThroughout(ofSeconds(10), "a2");
+
+        cluster.getNode("a3").stopProcess();
+        assertFailingThroughout(ofSeconds(10), "a2");
+    }
+
+    @Test
+    void singleNodeIsItsOwnReference() {
+        startCluster(new long[] {2_000});
+        assertFailingThroughout(ofSeconds(1));
+    }
+
+    @Test
+    void withoutNtpServersALegalOutlierStops() {
+        startCluster(FAST, SLOW, SLOW);
+        assertFailingThroughout(ofSeconds(5), "a1", "a2", "a3");
+    }
+
+    @Test
+    void majorityOfNtpServersOverridesTheSitesAndAWrongServer() {
+        cluster = new ClockCluster(new long[] {-300}, new long[] {700}, new long[] {700});
+        cluster.restartWithNtpServers(0, 700, 1);
+        cluster.advanceTime(ofSeconds(1));
+
+        assertFailingThroughout(ofSeconds(5), "b1", "c1");
+        assertThat(cluster.getNode("a1").guard.getStatus().source()).isEqualTo(ReferenceSource.NTP);
+    }
+
+    @Test
+    void importLimitFollowsReferenceTimeAndNotTheWallClock() {
+        startCluster(SPREAD, SPREAD, SPREAD);
+        cluster.getNode("a2").setOffsetMillis(2_000);
+        cluster.advanceTime(ofSeconds(5));
+
+        assertThat(cluster.getNode("a2").guard.getMaxImportTimestamp() - cluster.getTrueNanos())
+                .isBetween(500 * MILLISECOND_NANOS, 700 * MILLISECOND_NANOS);
+    }
+
+    private void startCluster(long[]... offsetsMillisBySite) {
+        cluster = new ClockCluster(offsetsMillisBySite);
+        cluster.advanceTime(ofSeconds(1));
+    }
+
+    private void assertFailingThroughout(Duration duration, String... expectedNodes) {
+        Duration step = Duration.ofMillis(100);
+        for (long stepCount = duration.dividedBy(step); stepCount >= 0; stepCount--) {
+            assertThat(cluster.getFailingNodes()).containsExactly(expectedNodes);
+            cluster.advanceTime(step);
+        }
+    }
+
+    /** Slews an exact clock to 2 s ahead at 2,000 ppm. */
+    private void assertSlewStopsOnly(String name) {
+        for (int offsetMillis = 1; offsetMillis <= 2_000; offsetMillis++) {
+            cluster.getNode(name).slewClocks(1);
+            cluster.advanceTime(Duration.ofMillis(500));
+            if (offsetMillis > 500) {
+                assertThat(cluster.getFailingNodes())
+                        .as("at %d ms", offsetMillis)
+                        .containsExactly(name);
+            } else {
+                assertThat(cluster.getFailingNodes()).isSubsetOf(name);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.mulberry.server.ntp;
+
+import dev.mulberry.clock.SntpCodec;
+import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.clock.TimeSource;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes blocking SNTP exchanges with one server and decides when the next is due. Confined to one thread. */
+final class NtpPoller {
+    private static final Logger LOG = LoggerFactory.getLogger(NtpPoller.class);
+
+    /** RFC 4330 forbids a poll interval below 15 s. */
+    static final Duration POLL_INTERVAL = Duration.ofSeconds(16);
+
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1024);
+    private static final int REPLY_TIMEOUT_MILLIS = 1000;
+
+    private final InetSocketAddress server;
+    private final TimeSource timeSource;
+    private final Consumer<TimeEstimate> sampleConsumer;
+    private final SecureRandom random = new SecureRandom();
+    private Duration pollInterval = POLL_INTERVAL;
+
+    NtpPoller(InetSocketAddress server, TimeSource timeSource, Consumer<TimeEstimate> sampleConsumer) {
+        this.server = server;
+        this.timeSource = timeSource;
+        this.sampleConsumer = sampleConsumer;
+    }
+
+    /** Makes one exchange and returns the delay before the next, or nothing if the server has denied access. */
+    Optional<Duration> pollServer() {
+        // A new connected socket has a new source port and receives from the server's address only.
+        try (DatagramSocket socket = new DatagramSocket()) {
+            socket.connect(new InetSocketAddress(InetAddress.getByName(server.getHostString()), server.getPort()));
+            socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
+            long nonce = random.nextLong();
+            DatagramPacket packet = new DatagramPacket(SntpCodec.encodeRequest(nonce), SntpCodec.PACKET_BYTES);
+            long sentNanos = timeSource.getMonotonicNanos();
+            socket.send(packet);
+            socket.receive(packet);
+            long receivedNanos = timeSource.getMonotonicNanos();
+            return handleReply(
+                    SntpCodec.decodeReply(packet.getData(), packet.getLength(), nonce), sentNanos, receivedNanos);
+        } catch (IOException exception) {
+            LOG.warn("NTP server {} did not answer: {}", server, exception.toString());
+            return Optional.of(pollInterval);
+        }
+    }
+
+    private Optional<Duration> handleReply(SntpCodec.Reply reply, long sentNanos, long receivedNanos) {
+        switch (reply) {
+            case SntpCodec.ServerTime time ->
+                sampleConsumer.accept(
+                        TimeEstimate.ofRoundTrip(sentNanos, receivedNanos, time.timeNanos(), time.uncertaintyNanos()));
+            case SntpCodec.Invalid invalid ->
+                LOG.warn("Ignored a reply from NTP server {}: {}", server, invalid.reason());
+            case SntpCodec.RateExceeded() -> {
+                if (pollInterval.compareTo(MAX_POLL_INTERVAL) < 0) {
+                    pollInterval = pollInterval.multipliedBy(2);
+                }
+            }
+            case SntpCodec.AccessDenied() -> {
+                LOG.error("NTP server {} denied access and will not be polled again", server);
+                return Optional.empty();
+            }
+        }
+        return Optional.of(pollInterval);
+    }
+}
