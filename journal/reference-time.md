@@ -1,0 +1,44 @@
+# What "500 ms off" is measured against
+
+## Problem
+
+Clocks may drift by 300 ms, and a node more than 500 ms off must stop stamping. Nothing says off from what. A node has no
+access to true time, and two legal clocks can be 600 ms apart.
+
+## Options
+
+| Measured against | Fails when |
+|---|---|
+| Each peer, with a majority rule (CockroachDB) | Nodes at +300 and −300 each find the other faulty |
+| The node's own hybrid clock (Kudu's limit on remote leads) | Leads add up from hop to hop, and a node that is steadily fast never trips it |
+| The median of all nodes | A site with most of the nodes is 2 s fast: the two correct sites stop |
+| NTP servers alone | None is configured, as in every test cluster, or a cut-off site cannot reach one |
+| **The median of the sites' medians, or NTP servers if configured** | Without NTP, (+300, −300, −300) looks like (+600, 0, 0) |
+
+We chose the last. No rule that sees only differences between clocks can avoid its failure, and NTP servers remove it.
+
+The check runs on every batch against reference time carried on the monotonic clock. A periodic check would let a clock
+that steps stamp until the next one, and a single batch stamped 8 hours ahead moves every hybrid clock for 8 hours.
+
+## What the plain median gets wrong
+
+Each case was found by working through a fault schedule, and is now a test in `ClockMonitorTest`.
+
+- **A wrong clock stops a healthy one.** In (−300, 0, +300), let the middle clock step to +2,000. The median moves to
+  +300, and the node at −300 is 600 ms off. So a clock more than 600 ms from the median counts as missing.
+- **A missing clock moves the reference.** With one of three missing, the median can be anywhere between the other two.
+  Their midpoint would shift the reference by up to 300 ms whenever a node is killed. We take the point of that range
+  nearest to the previous reference. This one rule covers a site with a node down, two agreeing sites and NTP servers.
+- **A slow link stops everyone.** With replies 900 ms late, a fresh sample has 485 ms of uncertainty, which no drifting
+  clock passes. A sample that only confirms a more precise estimate does not replace it.
+- **Holdover cannot see a slew.** A time daemon slews the monotonic clock with the wall clock, so the held reference moves
+  too. In holdover a node also compares its reference with those of the other nodes of its site.
+
+## What remains
+
+A clock that drifts slowly moves its group's median until it passes a neighbour. In a one-site cluster at
+(−300, 0, +300), the middle clock drifting ahead passes through (−300, +300, +300), which is the undecidable case. With
+three sites, the other two medians bound the reference.
+
+Holdover assumes that the monotonic clock's rate is within 50 ppm: 30 ms over a ten-minute partition, out of the 165 ms
+left to a node that is 300 ms off with 35 ms of uncertainty.
