@@ -52,7 +52,8 @@ class NtpPollerTest {
 
     @Test
     void ignoresAReplyToAnotherRequest() throws IOException {
-        assertThat(answerOnePoll(reply -> reply.putLong(24, ~reply.getLong(24)))).isPresent();
+        assertThat(answerOnePoll(reply -> reply.putLong(24, ~reply.getLong(24))))
+                .isPresent();
         assertThat(samples).isEmpty();
     }
 
