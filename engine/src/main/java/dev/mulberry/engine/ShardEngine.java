@@ -1,5 +1,7 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.protocol.Side;
 import java.io.IOException;
@@ -14,40 +16,49 @@ import org.agrona.DirectBuffer;
  * <p>Confined to one thread. A snapshot may be written, and a new engine read from one, on any thread. An
  * {@link IllegalStateException} from {@link #apply} is a broken invariant and must stop the replica.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ShardEngine {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     /** The cut-off of an incarnation whose log is not closed. */
     public static final long NO_CUTOFF = Long.MAX_VALUE;
 
+    private final ShardState state;
+    private final WaitingOrders orders;
+    private final EntryProcessor processor;
+    private final ShardQueries queries;
+
     public ShardEngine(EngineSettings settings, EngineListener listener) {
-        throw createUnavailableError();
+        state = ShardState.createEmpty(settings);
+        orders = new WaitingOrders(state.store());
+        processor = new EntryProcessor(state, orders, listener);
+        queries = new ShardQueries(state);
     }
 
     /** Builds an engine from the output of {@link StateSnapshot#writeTo}, reading no byte beyond it. */
     public static ShardEngine readSnapshot(EngineSettings settings, EngineListener listener, InputStream input)
             throws IOException {
-        throw createUnavailableError();
+        ShardEngine engine = new ShardEngine(settings, listener);
+        engine.state.store().restore(input);
+        return engine;
     }
 
     /** Applies one committed entry that an {@link EntryWriter} built. */
     public void apply(DirectBuffer entry, int offset, int length) {
-        throw createUnavailableError();
+        processor.applyEntry(entry, offset, length);
     }
 
     /** Captures the state between two entries, in time proportional to the number of pages. */
     public StateSnapshot captureSnapshot() {
-        throw createUnavailableError();
+        return state.store().captureSnapshot();
     }
 
     public EngineSettings getSettings() {
-        throw createUnavailableError();
+        return state.settings();
     }
 
     /** Returns the shard time of the last entry. A new leader continues from it. */
     public long getShardTimeNanos() {
-        throw createUnavailableError();
+        return state.clock().getShardTimeNanos();
     }
 
     /**
@@ -55,75 +66,75 @@ public final class ShardEngine {
      * An unstamped or unverified entry does no timed work, so such a leader ignores the deadline.
      */
     public long getNextDeadlineNanos() {
-        throw createUnavailableError();
+        return processor.getNextDeadlineNanos();
     }
 
     /** Returns the index of the last event of {@code origin} that this site has, or 0. */
     public long getLastIndex(int origin) {
-        throw createUnavailableError();
+        return state.logs().getLastIndex(origin);
     }
 
     public long getRunningHash(int origin) {
-        throw createUnavailableError();
+        return state.logs().getRunningHash(origin);
     }
 
     public long getLastTimestamp(int origin) {
-        throw createUnavailableError();
+        return state.logs().getLastTimestamp(origin);
     }
 
     /** Returns how much of the log of {@code origin} the IMPORTED events of {@code site} have acknowledged. */
     public long getImportedIndex(int site, int origin) {
-        throw createUnavailableError();
+        return state.logs().getImportedIndex(site, origin);
     }
 
     /** Returns the last index of {@code origin} that two sites are known to have committed. */
     public long getConfirmedIndex(int origin) {
-        throw createUnavailableError();
+        return state.logs().getConfirmedIndex(origin);
     }
 
     /** Returns the timestamp at which the stable history ends. Every event that this site lacks has a greater one. */
     public long getFrontier() {
-        throw createUnavailableError();
+        return state.membership().computeFrontier();
     }
 
     /** Returns the newest incarnation of {@code site} that has joined. */
     public int getIncarnation(int site) {
-        throw createUnavailableError();
+        return state.membership().getIncarnation(site);
     }
 
     /** Returns the incarnation that logged, or will log, the event of {@code origin} at {@code index}. */
     public int getIncarnationAt(int origin, long index) {
-        throw createUnavailableError();
+        return state.membership().getIncarnationAt(origin, index);
     }
 
     /** Returns the last index of a closed incarnation, or {@link #NO_CUTOFF}. */
     public long getCutoffIndex(int site, int incarnation) {
-        throw createUnavailableError();
+        return state.membership().getCutoffIndex(site, incarnation);
     }
 
     /** Returns whether this site knows of an order to retire the incarnation. Its log may not be closed yet. */
     public boolean isRetired(int site, int incarnation) {
-        throw createUnavailableError();
+        return state.membership().isRetired(site, incarnation);
     }
 
     /** Returns whether this site knows of an order to admit the incarnation. It may not have joined yet. */
     public boolean isAdmitted(int site, int incarnation) {
-        throw createUnavailableError();
+        return state.membership().isAdmitted(site, incarnation);
     }
 
     /** Returns the account's cancel-on-disconnect timeout, or 0. */
     public int getDisconnectTimeoutMillis(int accountId) {
-        throw createUnavailableError();
+        return state.controls().getDisconnectTimeoutMillis(accountId);
     }
 
     /** Returns the accounts that have a cancel-on-disconnect timeout, ascending. */
     public int[] getDisconnectTimeoutAccountIds() {
-        throw createUnavailableError();
+        return state.controls().getDisconnectTimeoutAccountIds();
     }
 
     /** Returns whether an early cancel would stop something: a posting that this site fills, or a waiting order. */
     public boolean isFillable(int accountId, long requestId, int instrumentId) {
-        throw createUnavailableError();
+        return processor.getLifecycle().isFillable(accountId, requestId, instrumentId);
     }
 
     /**
@@ -133,53 +144,53 @@ public final class ShardEngine {
      * @return the next cursor, or 0 at the end
      */
     public int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {
-        throw createUnavailableError();
+        return queries.scanPendingCancels(site, cursor, maxRowCount, cancels);
     }
 
     /** Returns the reachability of the last site-contact command, initially true. */
     public boolean isReachable(int site) {
-        throw createUnavailableError();
+        return state.contacts().isReachable(site);
     }
 
     public long getRoundTripNanos(int site) {
-        throw createUnavailableError();
+        return state.contacts().getRoundTripNanos(site);
     }
 
     /** Returns whether a fence vote would be logged: {@code site} may have a reserve, and this site has not voted. */
     public boolean canVoteToFence(int site) {
-        throw createUnavailableError();
+        return state.reserves().canVoteToFence(site);
     }
 
     public long getControlVersion() {
-        throw createUnavailableError();
+        return state.controls().getVersion();
     }
 
     /** Returns whether the instrument or the venue is halted. {@code instrumentId} -1 asks about the venue alone. */
     public boolean isHalted(int instrumentId) {
-        throw createUnavailableError();
+        return state.controls().isHalted(instrumentId);
     }
 
     /** Returns the instruments that are halted individually, ascending. */
     public int[] getHaltedInstrumentIds() {
-        throw createUnavailableError();
+        return state.controls().getHaltedInstrumentIds();
     }
 
     public boolean isDisabled(int accountId) {
-        throw createUnavailableError();
+        return state.controls().isDisabled(accountId);
     }
 
     /** Returns the disabled accounts, ascending. */
     public int[] getDisabledAccountIds() {
-        throw createUnavailableError();
+        return state.controls().getDisabledAccountIds();
     }
 
     public PolicySettings getPolicySettings() {
-        throw createUnavailableError();
+        return state.controls().getPolicySettings();
     }
 
     /** Returns up to {@code maxLevelCount} levels of the postings on {@code side}, best price first. */
     public List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
-        throw createUnavailableError();
+        return queries.getBookLevels(instrumentId, side, maxLevelCount);
     }
 
     /**
@@ -187,39 +198,35 @@ public final class ShardEngine {
      * {@code maxCount} is the last.
      */
     public List<PostingQuota> getPostingQuotas(int instrumentId, int skipCount, int maxCount) {
-        throw createUnavailableError();
+        return queries.getPostingQuotas(instrumentId, skipCount, maxCount);
     }
 
     /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */
     public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {
-        throw createUnavailableError();
+        return state.requests().findFirstEventIndex(accountId, requestId, instrumentId);
     }
 
     /** Returns the sum of the shares of {@code site} over all postings, modulo 2^64. */
     public long getTotalShare(int site) {
-        throw createUnavailableError();
+        return state.escrow().getTotalShare(site);
     }
 
     /** Returns the sum of the reserves of {@code site} over all postings, modulo 2^64. */
     public long getTotalReserve(int site) {
-        throw createUnavailableError();
+        return state.escrow().getTotalReserve(site);
     }
 
     public int getPostingCount() {
-        throw createUnavailableError();
+        return state.postings().getCount();
     }
 
     /** Returns the number of queued and resting orders at this site. */
     public int getWaitingOrderCount() {
-        throw createUnavailableError();
+        return orders.getCount();
     }
 
     /** Returns the number of cancels and amends, of all sites, that have no final answer. */
     public int getPendingRequestCount() {
-        throw createUnavailableError();
-    }
-
-    private static IllegalStateException createUnavailableError() {
-        return new IllegalStateException("the engine has only its interface");
+        return state.pending().getCount();
     }
 }

@@ -71,7 +71,34 @@ public final class Table {
         setInt(row, intColumn, getInt(row, intColumn) + delta);
     }
 
-    public void clearRow(int row) {
+    public void setBits(int row, int intColumn, int mask, boolean value) {
+        int bits = getInt(row, intColumn);
+        setInt(row, intColumn, value ? bits | mask : bits & ~mask);
+    }
+
+    /** Copies consecutive cells of a row that has been written into {@code target}. */
+    public void readCells(int row, int firstColumn, long[] target) {
+        System.arraycopy(pages[row >>> pageShift], (row & rowMask) * width + firstColumn, target, 0, target.length);
+    }
+
+    /** Adds {@code factor} times consecutive cells, of a row no higher than a written one, to {@code sums}. */
+    void accumulateCells(int row, int firstColumn, int factor, long[] sums) {
+        long[] page = pages[row >>> pageShift];
+        int start = (row & rowMask) * width + firstColumn;
+        for (int index = 0; index < sums.length; index++) {
+            sums[index] += factor * page[start + index];
+        }
+    }
+
+    void addToCells(int row, int firstColumn, long[] deltas) {
+        long[] page = getWritablePage(row);
+        int start = (row & rowMask) * width + firstColumn;
+        for (int index = 0; index < deltas.length; index++) {
+            page[start + index] += deltas[index];
+        }
+    }
+
+    void clearRow(int row) {
         int start = (row & rowMask) * width;
         Arrays.fill(getWritablePage(row), start, start + width, 0);
     }

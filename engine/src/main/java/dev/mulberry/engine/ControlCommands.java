@@ -1,0 +1,172 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.command.ControlVersionCommandDecoder;
+import dev.mulberry.engine.command.DisableAccountCommandDecoder;
+import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
+import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
+import dev.mulberry.engine.command.FenceVoteCommandDecoder;
+import dev.mulberry.engine.command.HaltCommandDecoder;
+import dev.mulberry.engine.command.JoinSiteCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.PolicyCommandDecoder;
+import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.command.RetireSiteCommandDecoder;
+import dev.mulberry.engine.command.SiteContactCommandDecoder;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.request.RequestIntake;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.protocol.Protocol;
+import org.agrona.DirectBuffer;
+
+/** Applies the commands that come from the operator and from the shard's leader. One with invalid fields is ignored. */
+final class ControlCommands {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final EarlyCancelCommandDecoder earlyCancel = new EarlyCancelCommandDecoder();
+    private final ShardState state;
+    private final Controls controls;
+    private final EventLog log;
+    private final RequestIntake intake;
+    private final Lifecycle lifecycle;
+
+    ControlCommands(ShardState state, EventLog log, RequestIntake intake, Lifecycle lifecycle) {
+        this.state = state;
+        controls = state.controls();
+        this.log = log;
+        this.intake = intake;
+        this.lifecycle = lifecycle;
+    }
+
+    /** Applies the command whose header is at {@code offset}. These are rare, so most allocate their decoder. */
+    void apply(int templateId, DirectBuffer buffer, int offset) {
+        switch (templateId) {
+            case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
+                earlyCancel.wrapAndApplyHeader(buffer, offset, header);
+                lifecycle.applyEarlyCancel(
+                        earlyCancel.accountId(),
+                        earlyCancel.requestId(),
+                        earlyCancel.instrumentId(),
+                        earlyCancel.targetRequestId());
+            }
+            case HaltCommandDecoder.TEMPLATE_ID ->
+                applyHalt(new HaltCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case DisableAccountCommandDecoder.TEMPLATE_ID ->
+                applyDisable(new DisableAccountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case PolicyCommandDecoder.TEMPLATE_ID ->
+                applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case ControlVersionCommandDecoder.TEMPLATE_ID ->
+                controls.raiseVersion(new ControlVersionCommandDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .controlVersion());
+            case DisconnectTimeoutCommandDecoder.TEMPLATE_ID ->
+                applyDisconnectTimeout(
+                        new DisconnectTimeoutCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case SiteContactCommandDecoder.TEMPLATE_ID ->
+                applyContact(new SiteContactCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case FenceVoteCommandDecoder.TEMPLATE_ID ->
+                applyFenceVote(new FenceVoteCommandDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .site());
+            case RetireSiteCommandDecoder.TEMPLATE_ID ->
+                applyRetire(new RetireSiteCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case JoinSiteCommandDecoder.TEMPLATE_ID ->
+                applyJoin(new JoinSiteCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            default -> throw new IllegalArgumentException("not a control command: templateId=" + templateId);
+        }
+    }
+
+    private void applyHalt(HaltCommandDecoder command) {
+        boolean halted = command.halted() != 0;
+        int instrumentId = command.instrumentId();
+        if (isStale(command.controlVersion())
+                || instrumentId < Protocol.ALL_INSTRUMENTS
+                || !controls.setHalted(instrumentId, halted)) {
+            return;
+        }
+        if (log.canAppend()) {
+            log.append(log.beginEvent(halted ? EventType.TRADING_HALTED : EventType.TRADING_RESUMED)
+                    .set(EventField.INSTRUMENT_ID, instrumentId));
+        }
+        if (!halted) {
+            lifecycle.restartScans();
+        }
+    }
+
+    private void applyDisable(DisableAccountCommandDecoder command) {
+        if (!isStale(command.controlVersion()) && command.accountId() >= 0) {
+            controls.setDisabled(command.accountId(), command.disabled() != 0);
+            if (command.disabled() != 0) {
+                intake.applyMassCancel(command.accountId(), Long.MAX_VALUE, Protocol.ALL_INSTRUMENTS);
+            }
+        }
+    }
+
+    private void applyPolicy(PolicyCommandDecoder command) {
+        PolicyKind policy = command.policy();
+        if (!isStale(command.controlVersion()) && policy != PolicyKind.SBE_UNKNOWN && policy != PolicyKind.NULL_VAL) {
+            controls.setPolicySettings(new PolicySettings(
+                    policy, command.disabledFeatures(), command.parkPercent(), command.parkIdleMillis()));
+            lifecycle.restartScans();
+        }
+    }
+
+    private void applyDisconnectTimeout(DisconnectTimeoutCommandDecoder command) {
+        if (command.accountId() >= 0) {
+            controls.setDisconnectTimeoutMillis(command.accountId(), command.timeoutMillis());
+        }
+    }
+
+    private void applyContact(SiteContactCommandDecoder command) {
+        int site = command.site();
+        boolean reachable = command.reachable() != 0;
+        if (isSiteOfThree(site) && site != state.getLocalSite()) {
+            if (reachable != state.contacts().isReachable(site)) {
+                lifecycle.restartScans();
+            }
+            state.contacts()
+                    .update(
+                            site,
+                            reachable,
+                            command.roundTripNanos(),
+                            command.silenceNanos(),
+                            state.clock().getShardTimeNanos());
+        }
+    }
+
+    private void applyFenceVote(int custodian) {
+        if (isSiteOfThree(custodian) && log.canAppend()) {
+            // The acknowledgement may choose a rollover, so it must precede the reading of the epoch.
+            log.acknowledgeImports();
+            if (state.reserves().canVoteToFence(custodian)) {
+                log.append(log.beginEvent(EventType.FENCE_VOTE)
+                        .set(EventField.SITE, custodian)
+                        .set(EventField.EPOCH, state.reserves().getEpoch(custodian)));
+            }
+        }
+    }
+
+    private void applyRetire(RetireSiteCommandDecoder command) {
+        if (isSiteOfThree(command.site())) {
+            state.membership().orderRetirement(command.site(), command.incarnation());
+        }
+    }
+
+    private void applyJoin(JoinSiteCommandDecoder command) {
+        if (isSiteOfThree(command.site())) {
+            state.membership().orderJoin(command.site(), command.incarnation());
+        }
+    }
+
+    private boolean isStale(long controlVersion) {
+        return controlVersion < controls.getVersion();
+    }
+
+    private boolean isSiteOfThree(int site) {
+        return state.settings().siteCount() == MAX_SITE_COUNT && site < MAX_SITE_COUNT;
+    }
+}

@@ -1,0 +1,206 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.ControlVersionCommandDecoder;
+import dev.mulberry.engine.command.DisableAccountCommandDecoder;
+import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
+import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
+import dev.mulberry.engine.command.EntryHeaderDecoder;
+import dev.mulberry.engine.command.FenceVoteCommandDecoder;
+import dev.mulberry.engine.command.HaltCommandDecoder;
+import dev.mulberry.engine.command.ImportCommandDecoder;
+import dev.mulberry.engine.command.JoinSiteCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PolicyCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.engine.command.RetireSiteCommandDecoder;
+import dev.mulberry.engine.command.SiteContactCommandDecoder;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.policy.Policies;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.request.RequestIntake;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Applies the commands of an entry, and after each one the work that it caused.
+ *
+ * <p>That work is done in small steps from a budget that grows with the entry, so a fence, a mass cancel or a burst of
+ * timeouts cannot stall the loop. What remains makes the deadline immediate, and the leader proposes another entry.
+ */
+final class EntryProcessor {
+    private static final int STEPS_PER_ENTRY = 192;
+    private static final int STEPS_PER_INPUT = 4;
+    private static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final EntryHeaderDecoder entryHeader = new EntryHeaderDecoder();
+    private final MassCancelCommandDecoder massCancel = new MassCancelCommandDecoder();
+    private final ShardState state;
+    private final EventLog log;
+    private final OrderQueue orderQueue;
+    private final Lifecycle lifecycle;
+    private final RequestIntake intake;
+    private final Importer importer;
+    private final ControlCommands controlCommands;
+    private final SiteDuties siteDuties;
+
+    /** Valid during one entry, so not part of the state. */
+    private int stepBudget;
+
+    EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener) {
+        this.state = state;
+        log = new EventLog(state, listener);
+        Policies policies = new Policies(state);
+        QuotaMover mover = new QuotaMover(state, log);
+        orderQueue = new OrderQueue(state, log, orders, policies, mover);
+        lifecycle = new Lifecycle(state, log, orders, mover);
+        intake = new RequestIntake(state, log, listener, policies, orders, orderQueue, lifecycle);
+        importer = new Importer(state, log, listener, orderQueue, lifecycle);
+        controlCommands = new ControlCommands(state, log, intake, lifecycle);
+        siteDuties = new SiteDuties(state, log);
+    }
+
+    Lifecycle getLifecycle() {
+        return lifecycle;
+    }
+
+    void applyEntry(DirectBuffer entry, int offset, int length) {
+        beginEntry(entry, offset, length);
+        runAllDuties();
+        int limit = offset + length;
+        int position = offset + EntryWriter.HEADER_BYTES;
+        while (limit - position >= Integer.BYTES + HEADER_BYTES) {
+            int commandLength = entry.getInt(position, ByteOrder.LITTLE_ENDIAN);
+            position += Integer.BYTES;
+            if (commandLength < 0 || commandLength > limit - position) {
+                throw new IllegalArgumentException("commandLength=" + commandLength + " exceeds the "
+                        + (limit - position) + " bytes left in the entry");
+            }
+            stepBudget += STEPS_PER_INPUT;
+            applyCommand(entry, position, commandLength);
+            position += commandLength;
+        }
+        // Scans take only what is left of the budget, so they never delay the consequences of a command.
+        while (stepBudget > 0 && lifecycle.getNextScanNanos() <= state.clock().getShardTimeNanos() && log.canAppend()) {
+            stepBudget--;
+            lifecycle.runScanStep();
+            runSteps();
+        }
+    }
+
+    long getNextDeadlineNanos() {
+        if (state.membership().isJoining() || state.membership().isLocalSiteRetired()) {
+            return ShardEngine.NO_DEADLINE;
+        }
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (siteDuties.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
+            return nowNanos;
+        }
+        return Math.max(nowNanos, Math.min(orderQueue.getNextDeadlineNanos(), lifecycle.getNextScanNanos()));
+    }
+
+    private void beginEntry(DirectBuffer entry, int offset, int length) {
+        header.wrap(entry, offset);
+        if (length < EntryWriter.HEADER_BYTES
+                || header.schemaId() != EntryHeaderDecoder.SCHEMA_ID
+                || header.templateId() != EntryHeaderDecoder.TEMPLATE_ID) {
+            throw new IllegalArgumentException("entry of length " + length + " does not start with an entry header");
+        }
+        if (header.version() > EntryHeaderDecoder.SCHEMA_VERSION) {
+            throw new IllegalArgumentException("entry has rules version " + header.version()
+                    + ", but this release applies up to " + EntryHeaderDecoder.SCHEMA_VERSION);
+        }
+        entryHeader.wrapAndApplyHeader(entry, offset, header);
+        log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
+        stepBudget = STEPS_PER_ENTRY;
+    }
+
+    /** A committed command is replayed at every start, so one that is unknown or truncated is skipped, not fatal. */
+    private void applyCommand(DirectBuffer entry, int offset, int length) {
+        int templateId = header.wrap(entry, offset).templateId();
+        if (header.schemaId() != EntryHeaderDecoder.SCHEMA_ID || length - HEADER_BYTES < getBlockLength(templateId)) {
+            return;
+        }
+        int bodyOffset = offset + HEADER_BYTES;
+        switch (templateId) {
+            case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset);
+            case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset);
+            case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset);
+            case CancelCommandDecoder.TEMPLATE_ID -> intake.applyCancel(entry, bodyOffset);
+            case MassCancelCommandDecoder.TEMPLATE_ID -> {
+                massCancel.wrapAndApplyHeader(entry, offset, header);
+                intake.applyMassCancel(massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId());
+            }
+            case ImportCommandDecoder.TEMPLATE_ID -> {
+                stepBudget += importer.applyImport(entry, bodyOffset, offset + length);
+                runAllDuties();
+            }
+            default -> {
+                controlCommands.apply(templateId, entry, offset);
+                runAllDuties();
+            }
+        }
+        runSteps();
+    }
+
+    /** Deferred cancels come before the acknowledgement, which tells the peers that they have taken effect. */
+    private void runAllDuties() {
+        if (!log.canAppend()) {
+            return;
+        }
+        for (; stepBudget > 0 && intake.hasDeferredCancel(); stepBudget--) {
+            intake.runDeferredCancel();
+        }
+        if (siteDuties.hasDueEvent()) {
+            siteDuties.logDueEvents();
+        }
+        runSteps();
+    }
+
+    private void runSteps() {
+        long nowNanos = state.clock().getShardTimeNanos();
+        for (; stepBudget > 0; stepBudget--) {
+            boolean urgent = lifecycle.hasUrgentWork();
+            if ((!urgent && orderQueue.getNextDeadlineNanos() > nowNanos)
+                    || intake.hasDeferredCancel()
+                    || !log.canAppend()) {
+                return;
+            }
+            if (urgent) {
+                lifecycle.runUrgentStep();
+            } else {
+                orderQueue.runStep();
+            }
+        }
+    }
+
+    private static int getBlockLength(int templateId) {
+        return switch (templateId) {
+            case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.BLOCK_LENGTH;
+            case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.BLOCK_LENGTH;
+            case OrderCommandDecoder.TEMPLATE_ID -> OrderCommandDecoder.BLOCK_LENGTH;
+            case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
+            case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.BLOCK_LENGTH;
+            case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
+            case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
+            case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;
+            case PolicyCommandDecoder.TEMPLATE_ID -> PolicyCommandDecoder.BLOCK_LENGTH;
+            case ControlVersionCommandDecoder.TEMPLATE_ID -> ControlVersionCommandDecoder.BLOCK_LENGTH;
+            case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
+            case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
+            case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
+            case FenceVoteCommandDecoder.TEMPLATE_ID -> FenceVoteCommandDecoder.BLOCK_LENGTH;
+            case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;
+            case JoinSiteCommandDecoder.TEMPLATE_ID -> JoinSiteCommandDecoder.BLOCK_LENGTH;
+            default -> Integer.MAX_VALUE;
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.command.ImportCommandDecoder;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.storage.RunningHash;
+import org.agrona.DirectBuffer;
+
+/**
+ * Applies a batch of another site's events. The import cursor, which is the end of the origin log at this site, is the
+ * whole exactly-once mechanism: events at or below it are skipped, and a batch beyond it is refused.
+ *
+ * <p>Only the longest prefix whose dependencies are present is imported. Two batches can each depend on the start of the
+ * other, so waiting for a whole batch would deadlock.
+ */
+final class Importer {
+    private static final int EVENTS_OFFSET =
+            ImportCommandDecoder.BLOCK_LENGTH + ImportCommandDecoder.eventsHeaderLength();
+
+    private final ImportCommandDecoder command = new ImportCommandDecoder();
+    private final Event event = new Event();
+    private final ShardState state;
+    private final OriginLogs logs;
+    private final Membership membership;
+    private final EventLog log;
+    private final EngineListener listener;
+    private final OrderQueue orderQueue;
+    private final Lifecycle lifecycle;
+
+    Importer(ShardState state, EventLog log, EngineListener listener, OrderQueue orderQueue, Lifecycle lifecycle) {
+        this.state = state;
+        logs = state.logs();
+        membership = state.membership();
+        this.log = log;
+        this.listener = listener;
+        this.orderQueue = orderQueue;
+        this.lifecycle = lifecycle;
+    }
+
+    /** Applies the import command whose body is at {@code offset}, and returns the number of events imported. */
+    int applyImport(DirectBuffer buffer, int offset, int limit) {
+        command.wrap(buffer, offset, ImportCommandDecoder.BLOCK_LENGTH, ImportCommandDecoder.SCHEMA_VERSION);
+        int origin = command.origin();
+        int start = offset + EVENTS_OFFSET;
+        long previousIndex = logs.getLastIndex(origin);
+        ImportResult result;
+        if (start > limit || command.eventsLength() != limit - start || command.firstIndex() < 1) {
+            result = ImportResult.CORRUPT;
+        } else if (origin >= state.settings().siteCount()
+                || membership.isRetired(command.sourceSite(), command.sourceIncarnation())) {
+            result = ImportResult.REFUSED;
+        } else if (command.firstIndex() > previousIndex + 1) {
+            result = ImportResult.GAP;
+        } else {
+            result = verifyAndImport(origin, buffer, start, limit);
+        }
+        if (membership.isJoining()) {
+            lifecycle.discardReviews();
+        }
+        listener.onImport(origin, command.sourceSite(), result);
+        return (int) (logs.getLastIndex(origin) - previousIndex);
+    }
+
+    /** Checks the whole batch against its hashes, and against this site's copy of the log, before applying any of it. */
+    private ImportResult verifyAndImport(int origin, DirectBuffer buffer, int start, int limit) {
+        long hash = command.previousHash();
+        long hashAtCursor = hash;
+        int firstNewOffset = start;
+        long knownCount = logs.getLastIndex(origin) - (command.firstIndex() - 1);
+        for (int offset = start; offset < limit; knownCount--) {
+            if (!EventCodec.hasValidHeader(buffer, offset, limit)) {
+                return ImportResult.CORRUPT;
+            }
+            int length = EventCodec.readLength(buffer, offset);
+            hash = RunningHash.extend(hash, buffer, offset, length);
+            offset += length;
+            if (knownCount > 0) {
+                hashAtCursor = hash;
+                firstNewOffset = offset;
+            }
+        }
+        if (hash != command.lastHash()) {
+            return ImportResult.CORRUPT;
+        }
+        if (knownCount > 0) {
+            return ImportResult.COMPLETE;
+        }
+        return hashAtCursor == logs.getRunningHash(origin)
+                ? importEvents(origin, buffer, firstNewOffset, limit)
+                : ImportResult.DIVERGED;
+    }
+
+    private ImportResult importEvents(int origin, DirectBuffer buffer, int start, int limit) {
+        for (int offset = start; offset < limit; offset += event.getLength()) {
+            if (!EventCodec.decode(buffer, offset, limit, event)
+                    || event.getTimestamp() <= logs.getLastTimestamp(origin)) {
+                return ImportResult.CORRUPT;
+            }
+            if (event.getType() == EventType.IMPORTED && !logs.hasDependencies(event)) {
+                return ImportResult.BLOCKED;
+            }
+            if (membership.isClosed(origin)
+                    || membership.isLocalSiteRetired()
+                    || (origin == state.getLocalSite() && !membership.isJoining())) {
+                return ImportResult.REFUSED;
+            }
+            log.importEvent(origin, event);
+            lifecycle.onImportedEvent(origin, event);
+            orderQueue.onImportedEvent(origin, event);
+        }
+        return ImportResult.COMPLETE;
+    }
+}

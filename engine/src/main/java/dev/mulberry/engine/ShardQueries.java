@@ -1,0 +1,129 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.Treaps;
+import dev.mulberry.protocol.PostingState;
+import dev.mulberry.protocol.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Answers reads. A read runs on one replica only, so it must not change the state, not even to apply a transition. */
+final class ShardQueries {
+    private final ShardState state;
+    private final Postings postings;
+    private final Treaps trees;
+    private final Escrow escrow;
+
+    ShardQueries(ShardState state) {
+        this.state = state;
+        postings = state.postings();
+        trees = postings.getTrees();
+        escrow = state.escrow();
+    }
+
+    List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
+        List<BookLevel> levels = new ArrayList<>();
+        int book = state.books().find(instrumentId, side);
+        long postingCount = 0;
+        int posting = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
+        while (posting != NO_ROW && levels.size() < maxLevelCount) {
+            long rank = postings.getRank(posting);
+            long venueQuantity = IntStream.range(0, MAX_SITE_COUNT)
+                    .mapToLong(site -> sumAtRank(book, site, rank))
+                    .sum();
+            int levelCount = (int) sumAtRank(book, Postings.WEIGHT_OFFERED, rank);
+            levels.add(new BookLevel(
+                    postings.getPrice(posting),
+                    sumAtRank(book, Postings.WEIGHT_TRADABLE, rank),
+                    venueQuantity,
+                    levelCount));
+            postingCount += levelCount;
+            posting = trees.findByPrefixSum(book, Postings.WEIGHT_OFFERED, postingCount);
+        }
+        return levels;
+    }
+
+    List<PostingQuota> getPostingQuotas(int instrumentId, int skipCount, int maxCount) {
+        List<PostingQuota> quotas = new ArrayList<>();
+        Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
+        int position = 0;
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
+            int posting = trees.findFirst(state.books().find(instrumentId, side));
+            for (; posting != NO_ROW && quotas.size() < maxCount; posting = trees.findNext(posting)) {
+                if (position++ >= skipCount) {
+                    quotas.add(describePosting(posting, inFlight.getOrDefault(posting, new long[MAX_SITE_COUNT])));
+                }
+            }
+        }
+        return quotas;
+    }
+
+    int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {
+        PendingRequests pending = state.pending();
+        int lastRow = (int) Math.min(pending.getLastRow(), (long) cursor + maxRowCount);
+        for (int row = cursor + 1; row <= lastRow; row++) {
+            if (pending.isLive(row)
+                    && pending.getKind(row) == PendingRequests.KIND_CANCEL
+                    && !Sites.contains(pending.getAcknowledgingSites(row), site)) {
+                cancels.add(new PendingCancel(
+                        pending.getAccountId(row),
+                        pending.getRequestId(row),
+                        pending.getInstrumentId(row),
+                        pending.getTargetRequestId(row)));
+            }
+        }
+        return lastRow == pending.getLastRow() ? 0 : lastRow;
+    }
+
+    private long sumAtRank(int book, int weight, long rank) {
+        return trees.sumThrough(book, weight, rank) - trees.sumThrough(book, weight, rank - 1);
+    }
+
+    private PostingQuota describePosting(int posting, long[] inFlightByRecipient) {
+        List<Long> shares = new ArrayList<>();
+        List<Long> reserves = new ArrayList<>();
+        long inFlight = 0;
+        long stranded = 0;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            long arriving = Math.min(inFlightByRecipient[site], escrow.getShare(posting, site));
+            inFlight += arriving;
+            shares.add(escrow.getShare(posting, site) - arriving);
+            reserves.add(escrow.getReserve(posting, site));
+            stranded += state.contacts().isReachable(site) ? 0 : escrow.getHolding(posting, site);
+        }
+        return new PostingQuota(
+                postings.getAccountId(posting),
+                postings.getRequestId(posting),
+                postings.getHome(posting),
+                postings.getSide(posting),
+                getState(posting),
+                postings.getPrice(posting),
+                escrow.getIssued(posting),
+                escrow.getFilled(posting),
+                escrow.getRetired(posting),
+                List.copyOf(shares),
+                List.copyOf(reserves),
+                inFlight,
+                escrow.getInDoubt(posting),
+                stranded);
+    }
+
+    private PostingState getState(int posting) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {
+            return PostingState.CANCEL_PENDING;
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            return PostingState.AMEND_PENDING;
+        }
+        return postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED) ? PostingState.SUSPENDED : PostingState.ACTIVE;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowPool;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.Side;
+
+/**
+ * Numbers the books densely from 1. A book is the postings on one side of one instrument, and the orders that wait for
+ * them. Books are never deleted, so a component can keep per-book state in a table of its own.
+ */
+public final class Books {
+    private static final RowLayout LAYOUT = KeyedRows.createLayout();
+    private static final int REPLENISHED = LAYOUT.addInt();
+    private static final int MINIMUM_COUNT = LAYOUT.addInt();
+    private static final int ISSUED_QUANTITY = LAYOUT.addLong();
+
+    private final KeyedRows rows;
+    private final Table table;
+
+    /** Holds each book at most once. */
+    private final RowQueue replenishedBooks;
+
+    Books(StateStore store) {
+        rows = new KeyedRows(store, LAYOUT);
+        table = rows.getTable();
+        replenishedBooks = new RowQueue(store, 1);
+    }
+
+    /** Returns the price as a sort key: on either side, a lower rank is better for the trader. */
+    public static long computeRank(Side postingSide, long price) {
+        return postingSide == Side.SELL ? price : -price;
+    }
+
+    public static Side getOppositeSide(Side side) {
+        return side == Side.SELL ? Side.BUY : Side.SELL;
+    }
+
+    public int find(int instrumentId, Side postingSide) {
+        return rows.findRow(instrumentId, postingSide.value());
+    }
+
+    public int findOrCreate(int instrumentId, Side postingSide) {
+        int book = find(instrumentId, postingSide);
+        return book != NO_ROW ? book : rows.insertRow(instrumentId, postingSide.value());
+    }
+
+    public RowPool getRows() {
+        return rows;
+    }
+
+    public int getInstrumentId(int book) {
+        return (int) rows.getFirstKey(book);
+    }
+
+    public Side getPostingSide(int book) {
+        return Side.get((short) rows.getSecondKey(book));
+    }
+
+    /** Returns whether any posting has a minimum. If none has, sums of quota tell exactly what an order can fill. */
+    public boolean hasMinimums(int book) {
+        return table.getInt(book, MINIMUM_COUNT) > 0;
+    }
+
+    /** Returns all that was issued to the book's live postings, which bounds every sum over the book. */
+    public long getIssuedQuantity(int book) {
+        return table.get(book, ISSUED_QUANTITY);
+    }
+
+    /** Notes that quantity appeared at some site or price, so waiting orders and the policy should look again. */
+    public void markReplenished(int book) {
+        if (table.getInt(book, REPLENISHED) == 0) {
+            table.setInt(book, REPLENISHED, 1);
+            replenishedBooks.append(book);
+        }
+    }
+
+    public boolean hasReplenishedBook() {
+        return !replenishedBooks.isEmpty();
+    }
+
+    public int takeReplenishedBook() {
+        int book = (int) replenishedBooks.removeHead();
+        table.setInt(book, REPLENISHED, 0);
+        return book;
+    }
+
+    void addIssuedQuantity(int book, long delta) {
+        table.add(book, ISSUED_QUANTITY, delta);
+    }
+
+    void addMinimumCount(int book, int delta) {
+        table.addInt(book, MINIMUM_COUNT, delta);
+    }
+}

@@ -1,0 +1,312 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import java.util.Arrays;
+
+/**
+ * The balances of each posting, and the only code that changes them.
+ *
+ * <p>A site cannot ask its peers before a fill, so it fills only from its own share, and a share shrinks only by its
+ * owner's events or while its owner is known to have stopped. Whatever a site has not imported yet, its view of its own
+ * share is therefore never too high. After every change this class checks that no balance is negative and that
+ * {@code issued = filled + retired + inDoubt + shares + reserves}.
+ *
+ * <p>A transfer credits the recipient's share in each site's view when that site applies it. Quota in flight is thus
+ * not a balance: it is the part of a share that its owner has not imported yet.
+ */
+public final class Escrow {
+    static final int BALANCE_COUNT = 12;
+
+    private static final int ISSUED = 0;
+    private static final int FILLED = 1;
+    private static final int RETIRED = 2;
+    private static final int IN_DOUBT = 3;
+    private static final int SHARES = 4;
+    private static final int RESERVES = SHARES + MAX_SITE_COUNT;
+
+    /** The part of this site's share that an undecided park holds. Not a term of the equation. */
+    private static final int LOCKED_SHARE = RESERVES + MAX_SITE_COUNT;
+
+    /** The part of this site's reserve that an undecided release holds. Not a term of the equation. */
+    private static final int LOCKED_RESERVE = LOCKED_SHARE + 1;
+
+    private final Postings postings;
+    private final Transitions transitions;
+    private final Table table;
+    private final Table shardTotals;
+    private final int localSite;
+    private final long[] weights = new long[Postings.WEIGHT_COUNT];
+    private final long[] balances = new long[BALANCE_COUNT];
+
+    Escrow(StateStore store, Postings postings, Transitions transitions, int localSite) {
+        this.postings = postings;
+        this.transitions = transitions;
+        this.localSite = localSite;
+        table = postings.getTable();
+        shardTotals = store.createTable(BALANCE_COUNT);
+    }
+
+    /** Returns the posting, with all transitions applied, or {@code NO_ROW}. */
+    public int findPosting(int accountId, long requestId, int instrumentId, int postingSite) {
+        int posting = postings.findFirst(accountId, requestId, instrumentId);
+        while (posting != NO_ROW && postings.getPostingSite(posting) != postingSite) {
+            posting = postings.findNext(posting);
+        }
+        if (posting != NO_ROW) {
+            applyTransitions(posting);
+        }
+        return posting;
+    }
+
+    public long getIssued(int posting) {
+        return getBalance(posting, ISSUED);
+    }
+
+    public long getFilled(int posting) {
+        return getBalance(posting, FILLED);
+    }
+
+    public long getRetired(int posting) {
+        return getBalance(posting, RETIRED);
+    }
+
+    public long getInDoubt(int posting) {
+        return getBalance(posting, IN_DOUBT);
+    }
+
+    public long getShare(int posting, int site) {
+        return getBalance(posting, SHARES + site);
+    }
+
+    public long getReserve(int posting, int site) {
+        return getBalance(posting, RESERVES + site);
+    }
+
+    /** Returns the site's share plus its reserve. */
+    public long getHolding(int posting, int site) {
+        return getShare(posting, site) + getReserve(posting, site);
+    }
+
+    /** Returns the dealer's lifetime total, fills included. */
+    public long getPostedQuantity(int posting) {
+        return getIssued(posting) - getRetired(posting);
+    }
+
+    /** Returns the sum of all shares and reserves. */
+    public long getRemaining(int posting) {
+        return getPostedQuantity(posting) - getFilled(posting) - getInDoubt(posting);
+    }
+
+    /** Returns the part of this site's share that it may fill, transfer or park. */
+    public long getSpendableShare(int posting) {
+        return getShare(posting, localSite) - getBalance(posting, LOCKED_SHARE);
+    }
+
+    public long getReleasableReserve(int posting) {
+        return getReserve(posting, localSite) - getBalance(posting, LOCKED_RESERVE);
+    }
+
+    /** Returns whether a fill of {@code quantity} meets the minimum or takes the whole remainder. */
+    public boolean isValidFillSize(int posting, long quantity) {
+        return quantity >= postings.getMinQuantity(posting) || quantity == getRemaining(posting);
+    }
+
+    /** Returns whether a park or release of the posting is not yet known to be chosen or void. */
+    public boolean hasUndecidedMove(int posting) {
+        return table.getInt(posting, Postings.UNDECIDED_COUNT) > 0;
+    }
+
+    public long getTotalShare(int site) {
+        return shardTotals.get(0, SHARES + site);
+    }
+
+    public long getTotalReserve(int site) {
+        return shardTotals.get(0, RESERVES + site);
+    }
+
+    /** Stops local fills without an event, which is always safe. */
+    public void stopFilling(int posting) {
+        setFlag(posting, Postings.FLAG_STOPPED, true);
+    }
+
+    /** Brings a posting that was not obtained from {@link #findPosting} up to date. This site's share can only grow. */
+    public void applyTransitions(int posting) {
+        int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
+        if (seenCount == transitions.getCount()) {
+            return;
+        }
+        for (int transition = seenCount; transition < transitions.getCount(); transition++) {
+            int site = transitions.getSite(transition);
+            divideReserve(posting, site);
+            if (transitions.isClosure(transition) && getShare(posting, site) > 0) {
+                moveBalance(posting, SHARES + site, IN_DOUBT, getShare(posting, site));
+                postings.setFlag(posting, Postings.FLAG_DOUBT_UNREPORTED, true);
+            }
+        }
+        postings.setHome(posting, transitions.resolveSuccessor(postings.getHome(posting), seenCount));
+        table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
+        verifyAndIndex(posting);
+    }
+
+    void openPosting(int origin, Event posted) {
+        int posting = postings.create(origin, posted);
+        table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
+        issueQuantity(posting, posted.get(EventField.QUANTITY));
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            addBalance(posting, SHARES + site, posted.get(EventField.getQuantityField(site)));
+        }
+        verifyAndIndex(posting);
+    }
+
+    /** Retires what is left and deletes the posting. */
+    void closePosting(int posting) {
+        if (hasUndecidedMove(posting)) {
+            throw createViolation(posting, "closed with an undecided park or release");
+        }
+        for (int balance = SHARES; balance < LOCKED_SHARE; balance++) {
+            moveBalance(posting, balance, RETIRED, getBalance(posting, balance));
+        }
+        postings.addIssuedQuantity(posting, -getIssued(posting));
+        postings.delete(posting, getFilled(posting));
+    }
+
+    void fill(int posting, int site, long quantity) {
+        moveBalance(posting, SHARES + site, FILLED, quantity);
+        verifyAndIndex(posting);
+    }
+
+    void transfer(int posting, int giver, int recipient, long quantity) {
+        moveBalance(posting, SHARES + giver, SHARES + recipient, quantity);
+        verifyAndIndex(posting);
+    }
+
+    /** Applies an AMENDED or REPRICED event of the home. */
+    void amend(int posting, int home, Event amended) {
+        long increase = 0;
+        if (amended.getType() == EventType.AMENDED) {
+            for (int site = 0; site < MAX_SITE_COUNT; site++) {
+                moveBalance(posting, SHARES + site, RETIRED, amended.get(EventField.getQuantityField(site)));
+            }
+            increase = requireNonNegative(posting, amended.get(EventField.QUANTITY) - getPostedQuantity(posting));
+            issueQuantity(posting, increase);
+            addBalance(posting, SHARES + home, increase);
+            postings.setFlag(posting, Postings.FLAG_FROZEN, false);
+        }
+        if (increase > 0 || amended.get(EventField.PRICE) != postings.getPrice(posting)) {
+            postings.reposition(posting, amended.get(EventField.PRICE), amended.getTimestamp());
+        }
+        verifyAndIndex(posting);
+    }
+
+    /** Registers a park or release whose outcome is not known. The custodian locks the quantity meanwhile. */
+    void beginReserveMove(int posting, int custodian, int recipient, long quantity) {
+        lockReserveMove(posting, custodian, recipient, quantity, 1);
+        verifyAndIndex(posting);
+    }
+
+    void decideReserveMove(int posting, int custodian, int recipient, long quantity, boolean chosen) {
+        applyTransitions(posting);
+        lockReserveMove(posting, custodian, recipient, quantity, -1);
+        if (chosen && recipient == Reserves.TO_RESERVE) {
+            moveBalance(posting, SHARES + custodian, RESERVES + custodian, quantity);
+        } else if (chosen) {
+            moveBalance(posting, RESERVES + custodian, SHARES + recipient, quantity);
+        }
+        verifyAndIndex(posting);
+    }
+
+    /** Gives the reserve of {@code site} to its peers and, for a closure, puts its share in doubt, in every posting. */
+    void beginTransition(int site, boolean closure) {
+        transitions.append(site, closure);
+    }
+
+    void setFlag(int posting, int flag, boolean value) {
+        postings.setFlag(posting, flag, value);
+        verifyAndIndex(posting);
+    }
+
+    private void lockReserveMove(int posting, int custodian, int recipient, long quantity, int sign) {
+        table.addInt(posting, Postings.UNDECIDED_COUNT, sign);
+        if (custodian == localSite) {
+            addBalance(posting, recipient == Reserves.TO_RESERVE ? LOCKED_SHARE : LOCKED_RESERVE, sign * quantity);
+        }
+    }
+
+    /** Halves a reserve between the custodian's peers, unless a half would be below the posting's minimum. */
+    private void divideReserve(int posting, int custodian) {
+        long reserve = getReserve(posting, custodian);
+        long half = reserve / 2 >= postings.getMinQuantity(posting) ? reserve / 2 : 0;
+        moveBalance(posting, RESERVES + custodian, SHARES + Sites.getFirstPeer(custodian), reserve - half);
+        moveBalance(posting, RESERVES + custodian, SHARES + Sites.getSecondPeer(custodian), half);
+    }
+
+    /** Checks the equation, updates the book's sums and queues any event that this site now owes. */
+    private void verifyAndIndex(int posting) {
+        table.readCells(posting, Postings.BALANCES, balances);
+        long sum = 0;
+        for (int balance = FILLED; balance < LOCKED_SHARE; balance++) {
+            sum += balances[balance];
+        }
+        long spendable = balances[SHARES + localSite] - balances[LOCKED_SHARE];
+        if (sum != balances[ISSUED] || spendable < 0 || balances[RESERVES + localSite] < balances[LOCKED_RESERVE]) {
+            throw createViolation(posting, "escrow equation does not hold");
+        }
+        long remaining = sum - balances[FILLED] - balances[RETIRED] - balances[IN_DOUBT];
+        boolean offered = remaining > 0 && !postings.hasAnyFlag(posting, Postings.FLAGS_NOT_TRADABLE);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            weights[site] = offered ? balances[SHARES + site] + balances[RESERVES + site] : 0;
+        }
+        weights[Postings.WEIGHT_TRADABLE] = offered && isValidFillSize(posting, spendable) ? spendable : 0;
+        weights[Postings.WEIGHT_OFFERED] = offered ? 1 : 0;
+        postings.setWeights(posting, weights);
+        if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
+            postings.queueReview(posting);
+        }
+    }
+
+    private void issueQuantity(int posting, long quantity) {
+        addBalance(posting, ISSUED, quantity);
+        postings.addIssuedQuantity(posting, quantity);
+    }
+
+    private void moveBalance(int posting, int source, int destination, long quantity) {
+        addBalance(posting, source, -requireNonNegative(posting, quantity));
+        addBalance(posting, destination, quantity);
+    }
+
+    private void addBalance(int posting, int balance, long delta) {
+        requireNonNegative(posting, table.add(posting, Postings.BALANCES + balance, delta));
+        shardTotals.add(0, balance, delta);
+    }
+
+    private long getBalance(int posting, int balance) {
+        return table.get(posting, Postings.BALANCES + balance);
+    }
+
+    private long requireNonNegative(int posting, long quantity) {
+        if (quantity < 0) {
+            throw createViolation(posting, "negative quantity " + quantity);
+        }
+        return quantity;
+    }
+
+    private IllegalStateException createViolation(int posting, String problem) {
+        table.readCells(posting, Postings.BALANCES, balances);
+        return new IllegalStateException(
+                "%s: site=%d accountId=%d requestId=%d [issued, filled, retired, inDoubt, 3 shares, 3 reserves, 2 locks]=%s"
+                        .formatted(
+                                problem,
+                                localSite,
+                                postings.getAccountId(posting),
+                                postings.getRequestId(posting),
+                                Arrays.toString(balances)));
+    }
+}

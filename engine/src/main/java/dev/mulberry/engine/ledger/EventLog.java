@@ -1,0 +1,128 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.protocol.Reason;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The one way into the ledger. It stamps and encodes local events, and applies and publishes events of any origin. */
+public final class EventLog {
+    private static final long NOTHING_IMPORTED = 0;
+
+    /** Only IMPORTED events arrived. Acknowledging those at once would never end. */
+    private static final long ACKNOWLEDGE_BEFORE_NEXT_EVENT = 1;
+
+    private static final long ACKNOWLEDGE_NOW = 2;
+
+    private final OriginLogs logs;
+    private final ShardClock clock;
+    private final Membership membership;
+    private final Ledger ledger;
+    private final EngineListener listener;
+    private final int localSite;
+    private final Scalar acknowledgementDuty;
+    private final Event sharedEvent = new Event();
+    private final Event acknowledgement = new Event();
+    private final UnsafeBuffer encoding = new UnsafeBuffer(new byte[EventCodec.MAX_EVENT_BYTES]);
+
+    /** Valid during one entry, so not part of the state. */
+    private boolean originVerified;
+
+    public EventLog(ShardState state, EngineListener listener) {
+        logs = state.logs();
+        clock = state.clock();
+        membership = state.membership();
+        ledger = new Ledger(state);
+        this.listener = listener;
+        localSite = state.getLocalSite();
+        acknowledgementDuty = state.store().createScalar();
+    }
+
+    public void beginEntry(long wallNanos, long shardTimeNanos, boolean entryOriginVerified) {
+        clock.beginEntry(wallNanos, shardTimeNanos);
+        originVerified = entryOriginVerified;
+    }
+
+    /** Returns why this site may append no event in the current entry, or {@code NONE}. */
+    public Reason getRefusalReason() {
+        if (membership.isLocalSiteRetired()) {
+            return Reason.SITE_RETIRED;
+        }
+        if (!originVerified || membership.isJoining()) {
+            return Reason.UNAVAILABLE;
+        }
+        return clock.getWallNanos() == HybridTimestamp.UNSTAMPED ? Reason.CLOCK_UNSYNCHRONIZED : Reason.NONE;
+    }
+
+    public boolean canAppend() {
+        return getRefusalReason() == Reason.NONE;
+    }
+
+    /** Returns a reused event to fill in and {@link #append}. It is valid until the next call. */
+    public Event beginEvent(EventType type) {
+        return sharedEvent.reset(type);
+    }
+
+    public Event beginAnswer(EventType type, int accountId, long requestId, int instrumentId) {
+        return beginEvent(type)
+                .set(EventField.ACCOUNT_ID, accountId)
+                .set(EventField.REQUEST_ID, requestId)
+                .set(EventField.INSTRUMENT_ID, instrumentId);
+    }
+
+    /** Appends a local event, after an IMPORTED event if it depends on imports that the log does not name yet. */
+    public void append(Event event) {
+        acknowledgeImports();
+        appendBeforeAcknowledgement(event);
+    }
+
+    /** Appends a local event whose effect depends on no unacknowledged import, so that peers see it first. */
+    public void appendBeforeAcknowledgement(Event event) {
+        if (clock.getWallNanos() == HybridTimestamp.UNSTAMPED || !originVerified) {
+            throw new IllegalStateException("event appended in an unstamped or unverified entry: " + event);
+        }
+        EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);
+        applyAndPublish(localSite, event);
+    }
+
+    /** Logs an IMPORTED event unless the last one is current. */
+    public void acknowledgeImports() {
+        if (acknowledgementDuty.get() == NOTHING_IMPORTED) {
+            return;
+        }
+        acknowledgementDuty.set(NOTHING_IMPORTED);
+        acknowledgement.reset(EventType.IMPORTED);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            acknowledgement.set(EventField.getIndexField(site), site == localSite ? 0 : logs.getLastIndex(site));
+        }
+        appendBeforeAcknowledgement(acknowledgement);
+    }
+
+    public boolean isAcknowledgementDue() {
+        return acknowledgementDuty.get() == ACKNOWLEDGE_NOW;
+    }
+
+    /** Applies the next event of another origin, whose dependencies this site has. */
+    public void importEvent(int origin, Event event) {
+        clock.mergeTimestamp(event.getTimestamp());
+        long duty = event.getType() == EventType.IMPORTED ? ACKNOWLEDGE_BEFORE_NEXT_EVENT : ACKNOWLEDGE_NOW;
+        acknowledgementDuty.set(Math.max(acknowledgementDuty.get(), duty));
+        applyAndPublish(origin, event);
+    }
+
+    private void applyAndPublish(int origin, Event event) {
+        long index = logs.append(origin, event);
+        ledger.apply(origin, index, event);
+        listener.onEvent(origin, index, logs.getRunningHash(origin), event);
+    }
+}

@@ -1,0 +1,226 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Applies an event of any origin. It never appends one: whatever this site owes in response is queued for review.
+ *
+ * <p>An event that moves quota always finds its posting, because a posting closes only when no site can move any. Other
+ * events may be concurrent with the close, and then change no posting.
+ */
+final class Ledger {
+    private final ShardState state;
+    private final Postings postings;
+    private final Escrow escrow;
+    private final Reserves reserves;
+    private final PendingRequests pending;
+
+    Ledger(ShardState state) {
+        this.state = state;
+        postings = state.postings();
+        escrow = state.escrow();
+        reserves = state.reserves();
+        pending = state.pending();
+    }
+
+    void apply(int origin, long index, Event event) {
+        switch (event.getType()) {
+            case FILL -> applyFill(origin, event);
+            case IMPORTED -> {
+                reserves.applyAcknowledgement(origin);
+                pending.applyAcknowledgement(origin);
+            }
+            case POSTED -> applyPosted(origin, event);
+            case REPRICED, AMENDED -> applyAmended(origin, event);
+            case REJECTED -> pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
+            case AMEND_REQUESTED -> applyAmendRequested(origin, index, event);
+            case REDUCTION_STARTED -> applyReductionStarted(origin, index, event);
+            case REDUCTION_REJECTED -> {
+                pending.removeAnswered(PendingRequests.KIND_REDUCTION, origin, event);
+                setFlag(event, Postings.FLAG_FROZEN, false);
+            }
+            case CANCEL_PENDING -> applyCancelPending(origin, index, event);
+            case CANCELLED, TOMBSTONE_REMOVED -> applyCancelled(origin, event);
+            case ORDER_CANCELLED -> pending.markAnswered(event);
+            case POSTING_CLOSED -> closePostings(event);
+            case SUSPENDED, RESUMED -> {
+                if (origin == state.getLocalSite()) {
+                    setFlag(event, Postings.FLAG_SUSPENDED, event.getType() == EventType.SUSPENDED);
+                }
+            }
+            case IN_DOUBT -> setFlag(event, Postings.FLAG_DOUBT_UNREPORTED, false);
+            case TRANSFER -> applyItems(origin, index, event);
+            case PARK, RELEASE, ROLLOVER, FENCE_VOTE -> applyReserveEvent(origin, index, event);
+            case SITE_RETIRED -> {
+                if (state.membership().applyRetireVote(origin, event.getInt(EventField.SITE))) {
+                    reserves.applyClosure(event.getInt(EventField.SITE));
+                }
+            }
+            case SITE_JOINED ->
+                state.membership().applyJoinVote(origin, event.getInt(EventField.SITE), event.getTimestamp());
+            case ORDER_QUEUED,
+                    ORDER_RESTING,
+                    ORDER_EXPIRED,
+                    MASS_CANCEL_ACCEPTED,
+                    QUOTA_REQUESTED,
+                    TRADING_HALTED,
+                    TRADING_RESUMED -> {}
+        }
+    }
+
+    private void applyFill(int origin, Event fill) {
+        int posting = requirePosting(
+                fill,
+                fill.getPostingAccountId(),
+                fill.get(EventField.POSTING_REQUEST_ID),
+                fill.getInt(EventField.POSTING_SITE));
+        escrow.fill(posting, origin, fill.get(EventField.QUANTITY));
+    }
+
+    private void applyPosted(int origin, Event posted) {
+        escrow.openPosting(origin, posted);
+        if (pending.hasTombstone(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId())) {
+            setFlag(posted, posted.getRequestId(), origin, Postings.FLAG_CANCELLED, true);
+        }
+    }
+
+    private void applyAmendRequested(int origin, long index, Event event) {
+        int home = event.getInt(EventField.SITE);
+        int owner = state.membership().isClosed(home) ? Sites.getFirstPeer(home) : home;
+        pending.add(PendingRequests.KIND_FORWARDED_AMEND, origin, index, owner, event);
+    }
+
+    private void applyReductionStarted(int origin, long index, Event event) {
+        int posting = requireTarget(event);
+        postings.raiseLastAmendId(posting, event.getRequestId());
+        escrow.setFlag(posting, Postings.FLAG_FROZEN, true);
+        pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
+        pending.add(PendingRequests.KIND_REDUCTION, origin, index, origin, event);
+    }
+
+    private void applyAmended(int origin, Event event) {
+        int posting = requireTarget(event);
+        boolean frozen = postings.hasAnyFlag(posting, Postings.FLAG_FROZEN);
+        if (frozen && event.getType() == EventType.REPRICED) {
+            pending.clearPrice(pending.findReduction(
+                    event.getAccountId(),
+                    event.getTargetRequestId(),
+                    event.getInstrumentId(),
+                    postings.getPostingSite(posting)));
+        }
+        boolean endsReduction = frozen && event.getType() == EventType.AMENDED;
+        pending.removeAnswered(
+                endsReduction ? PendingRequests.KIND_REDUCTION : PendingRequests.KIND_FORWARDED_AMEND, origin, event);
+        postings.raiseLastAmendId(posting, event.getRequestId());
+        escrow.amend(posting, origin, event);
+    }
+
+    private void applyCancelPending(int origin, long index, Event event) {
+        pending.add(PendingRequests.KIND_CANCEL, origin, index, origin, event);
+        setFlag(event, Postings.FLAG_CANCELLED, true);
+        if (event.get(EventField.POSTING_SITE) == Event.UNKNOWN_SITE) {
+            state.requests().addTombstone(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+        }
+    }
+
+    /** With a reason, the origin saw no live target, and a posting with an equal id from another site stays. */
+    private void applyCancelled(int origin, Event event) {
+        pending.removeAnswered(PendingRequests.KIND_CANCEL, origin, event);
+        if (event.getReason() == Reason.NONE) {
+            closePostings(event);
+        }
+    }
+
+    /** An event of an epoch that has ended was concurrent with its end, and is void. */
+    private void applyReserveEvent(int origin, long index, Event event) {
+        int custodian = event.getType() == EventType.FENCE_VOTE ? event.getInt(EventField.SITE) : origin;
+        if (event.get(EventField.EPOCH) != reserves.getEpoch(custodian)) {
+            return;
+        }
+        switch (event.getType()) {
+            case FENCE_VOTE -> reserves.applyVote(origin, index, custodian);
+            case ROLLOVER -> reserves.applyRollover(origin, index);
+            default -> applyItems(origin, index, event);
+        }
+    }
+
+    private void applyItems(int origin, long index, Event event) {
+        int recipient = event.getInt(EventField.SITE);
+        if (recipient < 0 || recipient >= state.settings().siteCount()) {
+            throw new IllegalStateException("event names unknown site " + recipient + ": " + event);
+        }
+        for (int item = 0; item < event.getItemCount(); item++) {
+            int posting = requirePosting(
+                    event, event.getItemAccountId(item), event.getItemRequestId(item), event.getItemPostingSite(item));
+            long quantity = event.getItemQuantity(item);
+            if (event.getType() == EventType.TRANSFER) {
+                escrow.transfer(posting, origin, recipient, quantity);
+                state.recentTransfers().add(posting, origin, index, recipient, quantity);
+            } else {
+                reserves.applyMove(
+                        origin,
+                        index,
+                        posting,
+                        event.getType() == EventType.PARK ? Reserves.TO_RESERVE : recipient,
+                        quantity);
+            }
+        }
+    }
+
+    private void setFlag(Event event, int flag, boolean value) {
+        setFlag(event, getPostingRequestId(event), event.getInt(EventField.POSTING_SITE), flag, value);
+    }
+
+    private void setFlag(Event event, long postingRequestId, int postingSite, int flag, boolean value) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            int posting = findIfNamed(event, postingRequestId, postingSite, site);
+            if (posting != NO_ROW) {
+                escrow.setFlag(posting, flag, value);
+            }
+        }
+    }
+
+    private void closePostings(Event event) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            int posting = findIfNamed(event, getPostingRequestId(event), event.getInt(EventField.POSTING_SITE), site);
+            if (posting != NO_ROW) {
+                escrow.closePosting(posting);
+            }
+        }
+    }
+
+    /** An unknown posting site names the postings of all sites. */
+    private int findIfNamed(Event event, long postingRequestId, int namedSite, int site) {
+        if (namedSite != site && namedSite != Event.UNKNOWN_SITE) {
+            return NO_ROW;
+        }
+        return escrow.findPosting(event.getAccountId(), postingRequestId, event.getInstrumentId(), site);
+    }
+
+    private int requireTarget(Event event) {
+        return requirePosting(
+                event, event.getAccountId(), event.getTargetRequestId(), event.getInt(EventField.POSTING_SITE));
+    }
+
+    private int requirePosting(Event event, int accountId, long requestId, int postingSite) {
+        int posting = escrow.findPosting(accountId, requestId, event.getInstrumentId(), postingSite);
+        if (posting == NO_ROW) {
+            throw new IllegalStateException(
+                    "event names a posting that is not live at site " + state.getLocalSite() + ": " + event);
+        }
+        return posting;
+    }
+
+    private static long getPostingRequestId(Event event) {
+        return event.getType().hasField(EventField.TARGET_REQUEST_ID)
+                ? event.getTargetRequestId()
+                : event.getRequestId();
+    }
+}

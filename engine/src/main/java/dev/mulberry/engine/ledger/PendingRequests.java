@@ -1,0 +1,236 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.protocol.Protocol;
+import java.util.Arrays;
+
+/**
+ * The cancels and amends that have no final answer, keyed by their target. Every site keeps all of them, so that a
+ * survivor can answer for a retired site. Only a request's owner reviews it, whenever something it waits for happens.
+ */
+public final class PendingRequests extends RequestRows {
+    public static final int KIND_CANCEL = 1;
+
+    /** An amend that its posting's home has not executed yet. */
+    public static final int KIND_FORWARDED_AMEND = 2;
+
+    public static final int KIND_REDUCTION = 3;
+
+    /** The low three flags are the set of sites whose acknowledgement is awaited. */
+    private static final int FLAG_REVIEW_QUEUED = 1 << MAX_SITE_COUNT;
+
+    private static final int FLAG_ANSWERED = FLAG_REVIEW_QUEUED << 1;
+
+    private static final RowLayout LAYOUT = createLayout();
+    private static final int KIND = LAYOUT.addInt();
+    private static final int FLAGS = LAYOUT.addInt();
+    private static final int POSTING_SITE = LAYOUT.addInt();
+    private static final int ORIGIN = LAYOUT.addInt();
+    private static final int FIRST_OWNER = LAYOUT.addInt();
+    private static final int TRANSITION_COUNT = LAYOUT.addInt();
+    private static final int INDEX = LAYOUT.addLong();
+    private static final int REQUEST_ID = LAYOUT.addLong();
+    private static final int PRICE = LAYOUT.addLong();
+    private static final int QUANTITY = LAYOUT.addLong();
+
+    private static final int WAIT_INDEX = 1;
+    private static final int WAIT_WIDTH = 2;
+
+    private final OriginLogs logs;
+    private final Transitions transitions;
+    private final int localSite;
+
+    /** Holds each live request at most once. */
+    private final RowQueue reviewQueue;
+
+    /** By (acknowledging site, origin): rows of (request, index). Each holds a live request at most once. */
+    private final RowQueue[] waitQueues = new RowQueue[MAX_SITE_COUNT * MAX_SITE_COUNT];
+
+    PendingRequests(StateStore store, OriginLogs logs, Transitions transitions, int localSite) {
+        super(store, LAYOUT);
+        this.logs = logs;
+        this.transitions = transitions;
+        this.localSite = localSite;
+        reviewQueue = new RowQueue(store, 1);
+        Arrays.setAll(waitQueues, _ -> new RowQueue(store, WAIT_WIDTH));
+    }
+
+    public int getKind(int request) {
+        return table.getInt(request, KIND);
+    }
+
+    public long getRequestId(int request) {
+        return table.get(request, REQUEST_ID);
+    }
+
+    public long getTargetRequestId(int request) {
+        return getSecondKey(request);
+    }
+
+    public int getPostingSite(int request) {
+        return table.getInt(request, POSTING_SITE);
+    }
+
+    public long getPrice(int request) {
+        return table.get(request, PRICE);
+    }
+
+    public long getQuantity(int request) {
+        return table.get(request, QUANTITY);
+    }
+
+    public boolean isTombstone(int request) {
+        return getKind(request) == KIND_CANCEL && getPostingSite(request) == Event.UNKNOWN_SITE;
+    }
+
+    /** Returns whether the order's site has answered this tombstone. */
+    public boolean isAnswered(int request) {
+        return hasFlag(request, FLAG_ANSWERED);
+    }
+
+    /** Returns the site that must give the next answer. */
+    public int getOwner(int request) {
+        return transitions.resolveSuccessor(
+                table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
+    }
+
+    /** Returns the set of sites that are known to have applied the request's event. */
+    public int getAcknowledgingSites(int request) {
+        return logs.getAcknowledgingSites(table.getInt(request, ORIGIN), table.get(request, INDEX));
+    }
+
+    /** Returns the pending reduction of a posting, or {@code NO_ROW}. */
+    public int findReduction(int accountId, long targetRequestId, int instrumentId, int postingSite) {
+        int request = findFirst(accountId, targetRequestId, instrumentId);
+        while (request != NO_ROW && (getKind(request) != KIND_REDUCTION || getPostingSite(request) != postingSite)) {
+            request = findNext(request);
+        }
+        return request;
+    }
+
+    /** Has the request reviewed again when any of {@code sites} acknowledges it. */
+    public void awaitAcknowledgements(int request, int sites) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (Sites.contains(sites, site) && !hasFlag(request, Sites.toSet(site))) {
+                setFlag(request, Sites.toSet(site), true);
+                RowQueue waits = getWaitQueue(site, table.getInt(request, ORIGIN));
+                waits.set(waits.append(request), WAIT_INDEX, table.get(request, INDEX));
+            }
+        }
+    }
+
+    public void queueReview(int request) {
+        if (!hasFlag(request, FLAG_REVIEW_QUEUED) && getOwner(request) == localSite) {
+            setFlag(request, FLAG_REVIEW_QUEUED, true);
+            reviewQueue.append(request);
+        }
+    }
+
+    public void queueReviewsOfTarget(int accountId, long targetRequestId, int instrumentId) {
+        for (int request = findFirst(accountId, targetRequestId, instrumentId);
+                request != NO_ROW;
+                request = findNext(request)) {
+            queueReview(request);
+        }
+    }
+
+    public boolean hasQueuedReview() {
+        return !reviewQueue.isEmpty();
+    }
+
+    /** Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since. */
+    public int takeQueuedReview() {
+        int request = (int) reviewQueue.removeHead();
+        if (!isLive(request) || !hasFlag(request, FLAG_REVIEW_QUEUED)) {
+            return NO_ROW;
+        }
+        setFlag(request, FLAG_REVIEW_QUEUED, false);
+        return getOwner(request) == localSite ? request : NO_ROW;
+    }
+
+    void add(int kind, int origin, long index, int owner, Event event) {
+        int request = insertRequest(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+        table.setInt(request, KIND, kind);
+        table.setInt(request, POSTING_SITE, event.getInt(EventField.POSTING_SITE));
+        table.setInt(request, ORIGIN, origin);
+        table.setInt(request, FIRST_OWNER, owner);
+        table.setInt(request, TRANSITION_COUNT, transitions.getCount());
+        table.set(request, INDEX, index);
+        table.set(request, REQUEST_ID, event.getRequestId());
+        table.set(request, PRICE, event.get(EventField.PRICE));
+        table.set(request, QUANTITY, event.get(EventField.QUANTITY));
+        queueReview(request);
+    }
+
+    /** Removes one request of {@code kind} and {@code owner} that {@code answer} ends, if there is one. */
+    void removeAnswered(int kind, int owner, Event answer) {
+        boolean anyPostingSite = !answer.getType().hasField(EventField.POSTING_SITE);
+        for (int request = findFirstOfTarget(answer); request != NO_ROW; request = findNext(request)) {
+            if (getKind(request) == kind
+                    && getRequestId(request) == answer.getRequestId()
+                    && getOwner(request) == owner
+                    && (anyPostingSite || getPostingSite(request) == answer.get(EventField.POSTING_SITE))) {
+                deleteRow(request);
+                return;
+            }
+        }
+    }
+
+    void markAnswered(Event orderCancelled) {
+        for (int request = findFirstOfTarget(orderCancelled); request != NO_ROW; request = findNext(request)) {
+            if (getRequestId(request) == orderCancelled.getRequestId()) {
+                setFlag(request, FLAG_ANSWERED, true);
+            }
+        }
+    }
+
+    boolean hasTombstone(int accountId, long requestId, int instrumentId) {
+        int request = findFirst(accountId, requestId, instrumentId);
+        while (request != NO_ROW && !isTombstone(request)) {
+            request = findNext(request);
+        }
+        return request != NO_ROW;
+    }
+
+    void clearPrice(int request) {
+        table.set(request, PRICE, Protocol.UNCHANGED);
+    }
+
+    void applyAcknowledgement(int site) {
+        for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
+            RowQueue waits = getWaitQueue(site, origin);
+            while (!waits.isEmpty() && waits.get(waits.getHead(), WAIT_INDEX) <= logs.getImportedIndex(site, origin)) {
+                int request = (int) waits.removeHead();
+                if (isLive(request)) {
+                    setFlag(request, Sites.toSet(site), false);
+                    queueReview(request);
+                }
+            }
+        }
+    }
+
+    private int findFirstOfTarget(Event event) {
+        return findFirst(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+    }
+
+    private RowQueue getWaitQueue(int site, int origin) {
+        return waitQueues[site * MAX_SITE_COUNT + origin];
+    }
+
+    private boolean hasFlag(int request, int flag) {
+        return (table.getInt(request, FLAGS) & flag) != 0;
+    }
+
+    private void setFlag(int request, int flag, boolean value) {
+        table.setBits(request, FLAGS, flag, value);
+    }
+}

@@ -1,0 +1,220 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.state.CircularLists;
+import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Treaps;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Side;
+
+/**
+ * The terms and flags of all live postings, each in the price-time tree of its book. A posting is a row number that is
+ * valid until the posting closes. Its balances are in the same row and belong to {@link Escrow}.
+ */
+public final class Postings extends RequestRows {
+    /** Tree weights 0 to 2 are each site's share plus reserve, or 0 while this site may not trade the posting. */
+    public static final int WEIGHT_TRADABLE = MAX_SITE_COUNT;
+
+    /** The tree weight that is 1 if any site's weight is positive. */
+    public static final int WEIGHT_OFFERED = WEIGHT_TRADABLE + 1;
+
+    public static final int FLAG_CANCELLED = 1;
+
+    /** A reduction is pending: no site fills, transfers or parks. */
+    public static final int FLAG_FROZEN = 1 << 1;
+
+    /** This site has lost contact with the home. */
+    public static final int FLAG_SUSPENDED = 1 << 2;
+
+    /** This site knows of a cancel whose event it does not have yet. */
+    public static final int FLAG_STOPPED = 1 << 3;
+
+    public static final int FLAG_DOUBT_UNREPORTED = 1 << 4;
+    public static final int FLAGS_NOT_TRADABLE = FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED;
+
+    static final int WEIGHT_COUNT = WEIGHT_OFFERED + 1;
+
+    private static final int FLAG_REVIEW_QUEUED = 1 << 5;
+    private static final int POSTING_SITE_SHIFT = 8;
+    private static final int HOME_SHIFT = 10;
+    private static final int SITE_MASK = 0b11;
+    private static final int REQUESTS_PER_CLOSED_POSTING = 128;
+
+    private static final RowLayout LAYOUT = createLayout();
+    private static final int FLAGS = LAYOUT.addInt();
+    private static final Treaps.Columns TREE_COLUMNS = Treaps.Columns.addTo(LAYOUT, WEIGHT_COUNT);
+    private static final int BOOK = LAYOUT.addInt();
+    private static final int MIN_QUANTITY = LAYOUT.addLong();
+    static final int TRANSITION_COUNT = LAYOUT.addInt();
+    static final int UNDECIDED_COUNT = LAYOUT.addInt();
+    static final int BALANCES = LAYOUT.addLongs(Escrow.BALANCE_COUNT);
+    private static final int LAST_AMEND_ID = LAYOUT.addLong();
+    private static final int PREVIOUS_OF_ACCOUNT = LAYOUT.addInt();
+    private static final int NEXT_OF_ACCOUNT = LAYOUT.addInt();
+    private static final int SUSPEND_AFTER_MILLIS = LAYOUT.addInt();
+
+    private final Books books;
+    private final Treaps trees;
+    private final CircularLists accountLists;
+    private final RecentTable closedTotals;
+
+    /** Holds each live posting at most once. */
+    private final RowQueue reviewQueue;
+
+    Postings(StateStore store, Books books, int maxRememberedRequests) {
+        super(store, LAYOUT);
+        this.books = books;
+        trees = new Treaps(store, table, TREE_COLUMNS);
+        accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
+        closedTotals = new RecentTable(store, Math.max(1, maxRememberedRequests / REQUESTS_PER_CLOSED_POSTING));
+        reviewQueue = new RowQueue(store, 1);
+    }
+
+    /** Returns the trees, numbered by book and keyed by (rank, priority timestamp), for reading. */
+    public Treaps getTrees() {
+        return trees;
+    }
+
+    public CircularLists getAccountLists() {
+        return accountLists;
+    }
+
+    public long getRequestId(int posting) {
+        return getSecondKey(posting);
+    }
+
+    public int getBook(int posting) {
+        return table.getInt(posting, BOOK);
+    }
+
+    public long getRank(int posting) {
+        return trees.getMajorKey(posting);
+    }
+
+    public long getPrice(int posting) {
+        return Math.abs(getRank(posting));
+    }
+
+    public Side getSide(int posting) {
+        return getRank(posting) > 0 ? Side.SELL : Side.BUY;
+    }
+
+    public long getMinQuantity(int posting) {
+        return table.get(posting, MIN_QUANTITY);
+    }
+
+    /** Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes. */
+    public int getPostingSite(int posting) {
+        return (table.getInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
+    }
+
+    public int getHome(int posting) {
+        return (table.getInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
+    }
+
+    public long getLastAmendId(int posting) {
+        return table.get(posting, LAST_AMEND_ID);
+    }
+
+    public int getSuspendAfterMillis(int posting) {
+        return table.getInt(posting, SUSPEND_AFTER_MILLIS);
+    }
+
+    public boolean hasAnyFlag(int posting, int flags) {
+        return (table.getInt(posting, FLAGS) & flags) != 0;
+    }
+
+    /** Returns the final filled quantity of a recently closed posting, or {@code Protocol.UNKNOWN_QUANTITY}. */
+    public long findClosedTotal(int accountId, long requestId, int instrumentId) {
+        long total = closedTotals.find(packIds(accountId, instrumentId), requestId);
+        return total == RecentTable.ABSENT ? Protocol.UNKNOWN_QUANTITY : total;
+    }
+
+    public boolean hasQueuedReview() {
+        return !reviewQueue.isEmpty();
+    }
+
+    /** Returns the next posting for which this site may owe an event, or {@code NO_ROW} if it has closed since. */
+    public int takeQueuedReview() {
+        int posting = (int) reviewQueue.removeHead();
+        if (!isLive(posting) || !hasAnyFlag(posting, FLAG_REVIEW_QUEUED)) {
+            return NO_ROW;
+        }
+        setFlag(posting, FLAG_REVIEW_QUEUED, false);
+        return posting;
+    }
+
+    void queueReview(int posting) {
+        if (!hasAnyFlag(posting, FLAG_REVIEW_QUEUED)) {
+            setFlag(posting, FLAG_REVIEW_QUEUED, true);
+            reviewQueue.append(posting);
+        }
+    }
+
+    int create(int origin, Event posted) {
+        int posting = insertRequest(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
+        int book = books.findOrCreate(posted.getInstrumentId(), posted.getSide());
+        table.setInt(posting, BOOK, book);
+        table.setInt(posting, FLAGS, (origin << POSTING_SITE_SHIFT) | (origin << HOME_SHIFT));
+        table.set(posting, MIN_QUANTITY, posted.get(EventField.MIN_QUANTITY));
+        table.setInt(posting, SUSPEND_AFTER_MILLIS, posted.getInt(EventField.SUSPEND_AFTER_MILLIS));
+        trees.insert(
+                book,
+                posting,
+                Books.computeRank(posted.getSide(), posted.get(EventField.PRICE)),
+                posted.getTimestamp());
+        accountLists.append(posted.getAccountId(), posting);
+        if (getMinQuantity(posting) > 0) {
+            books.addMinimumCount(book, 1);
+        }
+        if (getSuspendAfterMillis(posting) > 0) {
+            queueReview(posting);
+        }
+        return posting;
+    }
+
+    void delete(int posting, long filledQuantity) {
+        closedTotals.append(getFirstKey(posting), getRequestId(posting), filledQuantity, 0);
+        if (getMinQuantity(posting) > 0) {
+            books.addMinimumCount(getBook(posting), -1);
+        }
+        trees.remove(getBook(posting), posting);
+        accountLists.remove(getAccountId(posting), posting);
+        deleteRow(posting);
+    }
+
+    /** Gives the posting a new price and time priority. The caller then restores its weights. */
+    void reposition(int posting, long price, long timestamp) {
+        trees.remove(getBook(posting), posting);
+        trees.insert(getBook(posting), posting, Books.computeRank(getSide(posting), price), timestamp);
+    }
+
+    void setWeights(int posting, long[] weights) {
+        if (trees.setWeights(posting, weights)) {
+            books.markReplenished(getBook(posting));
+        }
+    }
+
+    void addIssuedQuantity(int posting, long delta) {
+        books.addIssuedQuantity(getBook(posting), delta);
+    }
+
+    void setFlag(int posting, int flag, boolean value) {
+        table.setBits(posting, FLAGS, flag, value);
+    }
+
+    void setHome(int posting, int site) {
+        table.addInt(posting, FLAGS, (site - getHome(posting)) << HOME_SHIFT);
+    }
+
+    void raiseLastAmendId(int posting, long requestId) {
+        table.set(posting, LAST_AMEND_ID, Math.max(getLastAmendId(posting), requestId));
+    }
+}

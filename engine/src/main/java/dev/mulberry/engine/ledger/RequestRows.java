@@ -1,0 +1,37 @@
+package dev.mulberry.engine.ledger;
+
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.StateStore;
+
+/** Rows keyed by (account, instrument, request id), which is how every request and event names its target. */
+public class RequestRows extends KeyedRows {
+    protected RequestRows(StateStore store, RowLayout layout) {
+        super(store, layout);
+    }
+
+    /** Returns a row with the key, or {@code NO_ROW}. {@link #findNext} gives any others. */
+    public final int findFirst(int accountId, long requestId, int instrumentId) {
+        return findRow(packIds(accountId, instrumentId), requestId);
+    }
+
+    public final int getAccountId(int row) {
+        return unpackAccountId(getFirstKey(row));
+    }
+
+    public final int getInstrumentId(int row) {
+        return (int) getFirstKey(row);
+    }
+
+    protected final int insertRequest(int accountId, long requestId, int instrumentId) {
+        return insertRow(packIds(accountId, instrumentId), requestId);
+    }
+
+    static long packIds(int accountId, int instrumentId) {
+        return ((long) accountId << Integer.SIZE) | Integer.toUnsignedLong(instrumentId);
+    }
+
+    static int unpackAccountId(long packedIds) {
+        return (int) (packedIds >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,199 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import java.util.Arrays;
+
+/**
+ * Decides which parks, releases and rollovers of each custodian take effect, and when its peers reclaim its reserve.
+ *
+ * <p>No timeout makes a silent site's quota safe to take, because it may have sold it. Reserve is different: to spend
+ * it the custodian needs one peer, and to reclaim it takes both, so the two cannot both succeed. A move is
+ * <em>chosen</em> by a peer's IMPORTED event that covers it and precedes that peer's fence vote. A fence needs both
+ * votes; whoever has them has all such IMPORTED events too, so the moves still undecided are void at every site.
+ *
+ * <p>A fence also waits until each voter has acknowledged the other's vote. Otherwise a voter could sell reclaimed quota
+ * and be lost together with its vote, and the custodian would sell that quota again.
+ */
+public final class Reserves {
+    /** The recipient of a park. */
+    static final int TO_RESERVE = MAX_SITE_COUNT;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int EPOCH = LAYOUT.addLong();
+    private static final int HAS_PARKED = LAYOUT.addLong();
+    private static final int ROLLING_OVER = LAYOUT.addLong();
+
+    /** By voter: the index of its vote in this epoch, or 0. */
+    private static final int VOTE_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT);
+
+    private static final RowLayout MOVE_LAYOUT = new RowLayout();
+    private static final int MOVE_INDEX = MOVE_LAYOUT.addLong();
+
+    /** {@code NO_ROW} for a rollover. */
+    private static final int MOVE_POSTING = MOVE_LAYOUT.addLong();
+
+    private static final int MOVE_RECIPIENT = MOVE_LAYOUT.addLong();
+    private static final int MOVE_QUANTITY = MOVE_LAYOUT.addLong();
+
+    private final Table custodians;
+
+    /** By custodian. Bounded, because a custodian that reaches no peer logs no move. */
+    private final RowQueue[] undecidedMoves = new RowQueue[MAX_SITE_COUNT];
+
+    private final OriginLogs logs;
+    private final Membership membership;
+    private final Escrow escrow;
+    private final int localSite;
+
+    Reserves(StateStore store, OriginLogs logs, Membership membership, Escrow escrow, int localSite) {
+        custodians = store.createTable(LAYOUT.getWidth());
+        Arrays.setAll(undecidedMoves, _ -> new RowQueue(store, MOVE_LAYOUT.getWidth()));
+        this.logs = logs;
+        this.membership = membership;
+        this.escrow = escrow;
+        this.localSite = localSite;
+    }
+
+    public long getEpoch(int custodian) {
+        return custodians.get(custodian, EPOCH);
+    }
+
+    public boolean hasVoted(int voter, int custodian) {
+        return getVoteIndex(voter, custodian) != 0;
+    }
+
+    /** A vote always precedes its voter's SITE_RETIRED event, which orders every fence before a closure. */
+    public boolean canVoteToFence(int custodian) {
+        return custodian != localSite
+                && custodians.get(custodian, HAS_PARKED) != 0
+                && !hasVoted(localSite, custodian)
+                && membership.isActive(custodian)
+                && membership.isActive(Sites.getThirdSite(localSite, custodian));
+    }
+
+    /** Returns whether this site may park and release: no vote against it awaits its outcome. */
+    public boolean isLocalReserveUsable() {
+        return countVotes(localSite) == 0;
+    }
+
+    public boolean isRolloverDue() {
+        return countVotes(localSite) > 0 && custodians.get(localSite, ROLLING_OVER) == 0;
+    }
+
+    /** Applies one item of a PARK or RELEASE event of the current epoch. */
+    void applyMove(int custodian, long index, int posting, int recipient, long quantity) {
+        custodians.set(custodian, HAS_PARKED, 1);
+        escrow.beginReserveMove(posting, custodian, recipient, quantity);
+        RowQueue moves = undecidedMoves[custodian];
+        int move = moves.append(index);
+        moves.set(move, MOVE_POSTING, posting);
+        moves.set(move, MOVE_RECIPIENT, recipient);
+        moves.set(move, MOVE_QUANTITY, quantity);
+        chooseIfFenceIsImpossible(custodian);
+    }
+
+    void applyRollover(int custodian, long index) {
+        custodians.set(custodian, ROLLING_OVER, 1);
+        undecidedMoves[custodian].append(index);
+        chooseIfFenceIsImpossible(custodian);
+    }
+
+    void applyVote(int voter, long index, int custodian) {
+        custodians.set(custodian, VOTE_INDEXES + voter, index);
+    }
+
+    /** Takes the IMPORTED event of {@code importer} as evidence. */
+    void applyAcknowledgement(int importer) {
+        for (int custodian = 0; custodian < MAX_SITE_COUNT; custodian++) {
+            if (custodian == importer) {
+                continue;
+            }
+            int otherPeer = Sites.getThirdSite(importer, custodian);
+            if (!hasVoted(importer, custodian)) {
+                decideMoves(custodian, logs.getImportedIndex(importer, custodian), true);
+            } else if (isVoteConfirmed(importer, otherPeer, custodian)
+                    && isVoteConfirmed(otherPeer, importer, custodian)) {
+                fenceCustodian(custodian);
+            }
+        }
+    }
+
+    /**
+     * Settles every epoch when a log closes. The lost site may have acted on events that were lost with it, so this
+     * assumes the outcome under which it could spend the most, and its share then goes into doubt.
+     */
+    void applyClosure(int closedSite) {
+        for (int custodian = 0; custodian < MAX_SITE_COUNT; custodian++) {
+            if (countVotes(custodian) == 2) {
+                fenceCustodian(custodian);
+            } else {
+                decideMoves(custodian, Long.MAX_VALUE, true);
+                clearVotes(custodian);
+            }
+        }
+        custodians.set(closedSite, HAS_PARKED, 0);
+        escrow.beginTransition(closedSite, true);
+    }
+
+    private void chooseIfFenceIsImpossible(int custodian) {
+        if (membership.hasClosedPeer(custodian)) {
+            decideMoves(custodian, Long.MAX_VALUE, true);
+        }
+    }
+
+    private void fenceCustodian(int custodian) {
+        decideMoves(custodian, Long.MAX_VALUE, false);
+        custodians.set(custodian, HAS_PARKED, 0);
+        escrow.beginTransition(custodian, false);
+        beginNextEpoch(custodian);
+    }
+
+    private void decideMoves(int custodian, long lastIndex, boolean chosen) {
+        RowQueue moves = undecidedMoves[custodian];
+        for (int move = moves.getHead();
+                move != NO_ROW && moves.get(move, MOVE_INDEX) <= lastIndex;
+                move = moves.getHead()) {
+            int posting = moves.getInt(move, MOVE_POSTING);
+            if (posting != NO_ROW) {
+                escrow.decideReserveMove(
+                        posting, custodian, moves.getInt(move, MOVE_RECIPIENT), moves.get(move, MOVE_QUANTITY), chosen);
+            } else if (chosen) {
+                beginNextEpoch(custodian);
+            }
+            moves.removeHead();
+        }
+    }
+
+    private void beginNextEpoch(int custodian) {
+        custodians.add(custodian, EPOCH, 1);
+        clearVotes(custodian);
+    }
+
+    private void clearVotes(int custodian) {
+        custodians.set(custodian, ROLLING_OVER, 0);
+        applyVote(Sites.getFirstPeer(custodian), 0, custodian);
+        applyVote(Sites.getSecondPeer(custodian), 0, custodian);
+    }
+
+    private boolean isVoteConfirmed(int voter, int otherVoter, int custodian) {
+        return hasVoted(voter, custodian) && logs.getImportedIndex(otherVoter, voter) >= getVoteIndex(voter, custodian);
+    }
+
+    private int countVotes(int custodian) {
+        return (hasVoted(Sites.getFirstPeer(custodian), custodian) ? 1 : 0)
+                + (hasVoted(Sites.getSecondPeer(custodian), custodian) ? 1 : 0);
+    }
+
+    private long getVoteIndex(int voter, int custodian) {
+        return custodians.get(custodian, VOTE_INDEXES + voter);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.mulberry.engine.ledger;
+
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.site.Contacts;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.StateStore;
+
+/** The parts of a shard's state that its components share. */
+public record ShardState(
+        EngineSettings settings,
+        StateStore store,
+        ShardClock clock,
+        OriginLogs logs,
+        Membership membership,
+        Contacts contacts,
+        Controls controls,
+        Books books,
+        Postings postings,
+        Transitions transitions,
+        Escrow escrow,
+        Reserves reserves,
+        PendingRequests pending,
+        RequestTable requests,
+        RecentTransfers recentTransfers) {
+    public static ShardState createEmpty(EngineSettings settings) {
+        int site = settings.site();
+        StateStore store = new StateStore();
+        ShardClock clock = new ShardClock(store);
+        OriginLogs logs = new OriginLogs(store, site);
+        Membership membership = new Membership(store, logs, site, settings.siteCount());
+        Books books = new Books(store);
+        Postings postings = new Postings(store, books, settings.maxRememberedRequests());
+        Transitions transitions = new Transitions(store);
+        Escrow escrow = new Escrow(store, postings, transitions, site);
+        return new ShardState(
+                settings,
+                store,
+                clock,
+                logs,
+                membership,
+                new Contacts(store, membership),
+                new Controls(store),
+                books,
+                postings,
+                transitions,
+                escrow,
+                new Reserves(store, logs, membership, escrow, site),
+                new PendingRequests(store, logs, transitions, site),
+                new RequestTable(store, clock, settings),
+                new RecentTransfers(store, logs, membership));
+    }
+
+    public int getLocalSite() {
+        return settings.site();
+    }
+}

@@ -1,0 +1,108 @@
+package dev.mulberry.engine.matching;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.protocol.Side;
+
+/**
+ * The order being worked on. Most orders end in the step that receives them and never get a row, so the instance is
+ * reused and {@link WaitingOrders} copies it to and from its table.
+ */
+public final class Order {
+    private int accountId;
+    private long requestId;
+    private int instrumentId;
+    private int book;
+    private long limitRank;
+    private long minQuantity;
+    private long filled;
+    private long remaining;
+    private boolean day;
+    private int eventFlags;
+
+    public void setIdentity(int newAccountId, long newRequestId, int newInstrumentId) {
+        accountId = newAccountId;
+        requestId = newRequestId;
+        instrumentId = newInstrumentId;
+    }
+
+    /** Sets the terms. A FOK order is one whose {@code newMinQuantity} is its whole quantity. */
+    public void setTerms(int newBook, long newLimitRank, long newMinQuantity, boolean isDay) {
+        book = newBook;
+        limitRank = newLimitRank;
+        minQuantity = newMinQuantity;
+        day = isDay;
+    }
+
+    public void setProgress(long newFilled, long newRemaining, int newEventFlags) {
+        filled = newFilled;
+        remaining = newRemaining;
+        eventFlags = newEventFlags;
+    }
+
+    public int getAccountId() {
+        return accountId;
+    }
+
+    public long getRequestId() {
+        return requestId;
+    }
+
+    public int getInstrumentId() {
+        return instrumentId;
+    }
+
+    /** Returns the book of the postings that the order matches. */
+    public int getBook() {
+        return book;
+    }
+
+    /** Returns the highest posting rank that the order's price allows. */
+    public long getLimitRank() {
+        return limitRank;
+    }
+
+    public long getPrice() {
+        return Math.abs(limitRank);
+    }
+
+    public long getMinQuantity() {
+        return minQuantity;
+    }
+
+    public long getFilled() {
+        return filled;
+    }
+
+    public long getRemaining() {
+        return remaining;
+    }
+
+    public boolean isDay() {
+        return day;
+    }
+
+    /** Returns the smallest sum of fills that the order accepts now. Its minimum applies to its lifetime sum. */
+    public long getRequiredQuantity() {
+        return Math.max(1, minQuantity - filled);
+    }
+
+    /** Starts an event that carries the order's name, terms and progress. */
+    public Event beginEvent(EventLog log, EventType type) {
+        Event event = log.beginAnswer(type, accountId, requestId, instrumentId)
+                .set(EventField.SIDE, (limitRank > 0 ? Side.BUY : Side.SELL).value())
+                .set(EventField.PRICE, getPrice())
+                .set(EventField.FILLED_QUANTITY, filled)
+                .set(EventField.REMAINING_QUANTITY, remaining)
+                .set(EventField.FLAGS, eventFlags);
+        eventFlags &= ~Event.FLAG_FIRST;
+        return event;
+    }
+
+    void addFill(long quantity) {
+        filled += quantity;
+        remaining -= quantity;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.mulberry.engine.matching;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.RequestRows;
+import dev.mulberry.engine.state.CircularLists;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.engine.state.Treaps;
+
+/** This site's queued and resting orders: by name, by account, in price-time order per book, and by timer. */
+public final class WaitingOrders extends RequestRows {
+    /** The expiry of a DAY order, and the time of a timer that is not set. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private static final int TIMER_TREE = 0;
+    private static final RowLayout LAYOUT = createLayout();
+    private static final int BOOK = LAYOUT.addInt();
+    private static final Treaps.Columns PRIORITY_COLUMNS = Treaps.Columns.addTo(LAYOUT, 0);
+    private static final Treaps.Columns TIMER_COLUMNS = Treaps.Columns.addTo(LAYOUT, 0);
+    private static final int MIN_QUANTITY = LAYOUT.addLong();
+    private static final int FILLED = LAYOUT.addLong();
+    private static final int REMAINING = LAYOUT.addLong();
+    private static final int EXPIRY_NANOS = LAYOUT.addLong();
+    private static final int PREVIOUS_OF_ACCOUNT = LAYOUT.addInt();
+    private static final int NEXT_OF_ACCOUNT = LAYOUT.addInt();
+    private static final int TIMER_SET = LAYOUT.addInt();
+
+    private static final int BOOK_QUEUED_QUANTITY = 0;
+    private static final int BOOK_RESTING_COUNT = 1;
+
+    private final Treaps priorityTrees;
+    private final Treaps timers;
+    private final CircularLists accountLists;
+    private final Table bookTotals;
+
+    public WaitingOrders(StateStore store) {
+        super(store, LAYOUT);
+        priorityTrees = new Treaps(store, table, PRIORITY_COLUMNS);
+        timers = new Treaps(store, table, TIMER_COLUMNS);
+        accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
+        bookTotals = store.createTable(2);
+    }
+
+    public CircularLists getAccountLists() {
+        return accountLists;
+    }
+
+    /** Adds an order without a timer and returns its row. */
+    public int add(Order order, long timestamp, long expiryNanos) {
+        int row = insertRequest(order.getAccountId(), order.getRequestId(), order.getInstrumentId());
+        table.setInt(row, BOOK, order.getBook());
+        table.set(row, MIN_QUANTITY, order.getMinQuantity());
+        table.set(row, EXPIRY_NANOS, expiryNanos);
+        priorityTrees.insert(order.getBook(), row, -order.getLimitRank(), timestamp);
+        accountLists.append(order.getAccountId(), row);
+        bookTotals.add(order.getBook(), BOOK_RESTING_COUNT, isResting(row) ? 1 : 0);
+        saveProgress(row, order);
+        return row;
+    }
+
+    public Order load(int row, Order order) {
+        order.setIdentity(getAccountId(row), getRequestId(row), getInstrumentId(row));
+        order.setTerms(getBook(row), getLimitRank(row), table.get(row, MIN_QUANTITY), isResting(row));
+        order.setProgress(table.get(row, FILLED), table.get(row, REMAINING), Event.FLAG_QUEUED);
+        return order;
+    }
+
+    public void saveProgress(int row, Order order) {
+        table.set(row, FILLED, order.getFilled());
+        setRemaining(row, order.getRemaining());
+    }
+
+    public void remove(int row) {
+        setRemaining(row, 0);
+        setTimer(row, NEVER);
+        bookTotals.add(getBook(row), BOOK_RESTING_COUNT, isResting(row) ? -1 : 0);
+        priorityTrees.remove(getBook(row), row);
+        accountLists.remove(getAccountId(row), row);
+        deleteRow(row);
+    }
+
+    public long getRequestId(int row) {
+        return getSecondKey(row);
+    }
+
+    public int getBook(int row) {
+        return table.getInt(row, BOOK);
+    }
+
+    public long getLimitRank(int row) {
+        return -priorityTrees.getMajorKey(row);
+    }
+
+    public long getTimestamp(int row) {
+        return priorityTrees.getMinorKey(row);
+    }
+
+    public long getExpiryNanos(int row) {
+        return table.get(row, EXPIRY_NANOS);
+    }
+
+    public boolean isResting(int row) {
+        return getExpiryNanos(row) == NEVER;
+    }
+
+    /** Returns the book's most aggressive order, the oldest among equals, or {@code NO_ROW}. */
+    public int findBest(int book) {
+        return priorityTrees.findFirst(book);
+    }
+
+    public int findNextInBook(int row) {
+        return priorityTrees.findNext(row);
+    }
+
+    /** Returns the remaining quantity of the book's IOC and FOK orders. */
+    public long getQueuedQuantity(int book) {
+        return bookTotals.get(book, BOOK_QUEUED_QUANTITY);
+    }
+
+    public boolean hasRestingOrders(int book) {
+        return bookTotals.get(book, BOOK_RESTING_COUNT) > 0;
+    }
+
+    public boolean hasTimer(int row) {
+        return table.getInt(row, TIMER_SET) != 0;
+    }
+
+    /** Replaces the order's timer; {@link #NEVER} removes it. */
+    public void setTimer(int row, long timeNanos) {
+        if (hasTimer(row)) {
+            timers.remove(TIMER_TREE, row);
+        }
+        table.setInt(row, TIMER_SET, timeNanos == NEVER ? 0 : 1);
+        if (timeNanos != NEVER) {
+            timers.insert(TIMER_TREE, row, timeNanos, getTimestamp(row));
+        }
+    }
+
+    /** Returns the order with the earliest timer, or {@code NO_ROW}. */
+    public int findNextTimer() {
+        return timers.findFirst(TIMER_TREE);
+    }
+
+    public long getNextTimerNanos() {
+        int row = findNextTimer();
+        return row == NO_ROW ? NEVER : timers.getMajorKey(row);
+    }
+
+    private void setRemaining(int row, long remaining) {
+        if (!isResting(row)) {
+            bookTotals.add(getBook(row), BOOK_QUEUED_QUANTITY, remaining - table.get(row, REMAINING));
+        }
+        table.set(row, REMAINING, remaining);
+    }
+}

@@ -1,0 +1,131 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.engine.state.Treaps;
+
+/**
+ * The granting side of gathering.
+ *
+ * <p>If sites that want the same block each kept their part, or each gave it away, nobody would fill. So a site withholds
+ * only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site then forwards
+ * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
+ */
+public final class Donor {
+    private static final int MAX_EXAMINED_ORDERS = 32;
+
+    private static final RowLayout CLAIM_LAYOUT = new RowLayout();
+    private static final int CLAIM_EXPIRY_NANOS = CLAIM_LAYOUT.addLong();
+    private static final int CLAIM_SITE = CLAIM_LAYOUT.addLong();
+    private static final int CLAIM_TIMESTAMP = CLAIM_LAYOUT.addLong();
+    private static final int CLAIM_LIMIT_RANK = CLAIM_LAYOUT.addLong();
+    private static final int CLAIM_QUANTITY = CLAIM_LAYOUT.addLong();
+
+    private final ShardState state;
+    private final Treaps trees;
+    private final WaitingOrders orders;
+    private final Gatherer gatherer;
+    private final QuotaMover mover;
+    private final Table claims;
+    private final int localSite;
+    private final Order order = new Order();
+
+    public Donor(ShardState state, WaitingOrders orders, Gatherer gatherer, QuotaMover mover) {
+        this.state = state;
+        trees = state.postings().getTrees();
+        this.orders = orders;
+        this.gatherer = gatherer;
+        this.mover = mover;
+        claims = state.store().createTable(CLAIM_LAYOUT.getWidth());
+        localSite = state.getLocalSite();
+    }
+
+    /** Answers an imported QUOTA_REQUESTED event. One from an unreachable site is part of a backlog, and stale. */
+    public void serveRequest(int requester, Event request) {
+        int book = state.books().find(request.getInstrumentId(), request.getSide());
+        if (book == NO_ROW || !state.contacts().isReachable(requester)) {
+            return;
+        }
+        long limitRank = Books.computeRank(request.getSide(), request.get(EventField.PRICE));
+        long timestamp = request.get(EventField.PRIORITY_TIMESTAMP);
+        long required = request.get(EventField.MIN_QUANTITY);
+        long quantity = request.get(EventField.getQuantityField(localSite));
+        if (required > 1) {
+            quantity = Math.max(quantity, computeShortfall(book, limitRank, required));
+            rememberClaim(book, requester, timestamp, limitRank, required);
+        }
+        grantQuota(book, limitRank, request.get(EventField.QUANTITY), requester, quantity, timestamp);
+    }
+
+    /** Passes quota that has just arrived to the book's claim, if the claim cannot be met without it. */
+    public void forwardToClaim(int book) {
+        if (hasClaim(book)) {
+            long limitRank = claims.get(book, CLAIM_LIMIT_RANK);
+            long required = claims.get(book, CLAIM_QUANTITY);
+            grantQuota(
+                    book,
+                    limitRank,
+                    required,
+                    (int) claims.get(book, CLAIM_SITE),
+                    computeShortfall(book, limitRank, required),
+                    claims.get(book, CLAIM_TIMESTAMP));
+        }
+    }
+
+    private void rememberClaim(int book, int requester, long timestamp, long limitRank, long required) {
+        if (!hasClaim(book) || timestamp <= claims.get(book, CLAIM_TIMESTAMP)) {
+            claims.set(
+                    book,
+                    CLAIM_EXPIRY_NANOS,
+                    state.clock().getShardTimeNanos() + state.contacts().getMaxRoundTripNanos(localSite));
+            claims.set(book, CLAIM_SITE, requester);
+            claims.set(book, CLAIM_TIMESTAMP, timestamp);
+            claims.set(book, CLAIM_LIMIT_RANK, limitRank);
+            claims.set(book, CLAIM_QUANTITY, required);
+        }
+    }
+
+    private boolean hasClaim(int book) {
+        return claims.get(book, CLAIM_EXPIRY_NANOS) > state.clock().getShardTimeNanos();
+    }
+
+    /** Returns the part of {@code required} that only this site can supply, or 0 if it cannot. */
+    private long computeShortfall(int book, long limitRank, long required) {
+        long shortfall = required
+                - trees.sumThrough(book, Sites.getFirstPeer(localSite), limitRank)
+                - trees.sumThrough(book, Sites.getSecondPeer(localSite), limitRank);
+        return shortfall > 0 && shortfall <= trees.sumThrough(book, localSite, limitRank) ? shortfall : 0;
+    }
+
+    private void grantQuota(
+            int book, long limitRank, long orderQuantity, int requester, long quantity, long timestamp) {
+        if (quantity > 0) {
+            long surplus = trees.sumThrough(book, localSite, limitRank) - sumOlderOrders(book, requester, timestamp);
+            mover.moveBestQuota(book, limitRank, orderQuantity, requester, Math.min(quantity, surplus));
+        }
+    }
+
+    /** Sums the local orders that are older than the requester's and that the venue could fill. */
+    private long sumOlderOrders(int book, int requester, long timestamp) {
+        long sum = 0;
+        int row = orders.findBest(book);
+        for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ORDERS; count++) {
+            long localTimestamp = orders.getTimestamp(row);
+            boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
+            if (older && gatherer.isFillableVenueWide(orders.load(row, order))) {
+                sum += order.getRemaining();
+            }
+            row = orders.findNextInBook(row);
+        }
+        return sum;
+    }
+}

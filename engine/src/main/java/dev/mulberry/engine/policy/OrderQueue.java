@@ -1,0 +1,203 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Matcher;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Takes each order from its first match to its end: it expires at once, queues while quota is gathered, or rests.
+ *
+ * <p>A waiting order's timer is set while its request is outstanding. When it fires, a queued order asks again or
+ * expires. A resting order asks again only if its book was replenished meanwhile, so that an idle venue falls silent.
+ */
+public final class OrderQueue {
+    /** The most waiting orders that one step fills, and the most that it passes over. */
+    private static final int MAX_ORDERS_PER_STEP = 256;
+
+    /** Allows for the commits and batching at both sites. */
+    private static final long RETRY_MARGIN_NANOS = 20 * ShardClock.NANOS_PER_MILLI;
+
+    private final ShardState state;
+    private final Postings postings;
+    private final EventLog log;
+    private final WaitingOrders orders;
+    private final Matcher matcher;
+    private final Gatherer gatherer;
+    private final Donor donor;
+    private final Parker parker;
+
+    /** By book: the shard time of its last replenishment. */
+    private final Table replenishedNanos;
+
+    private final Order waitingOrder = new Order();
+
+    public OrderQueue(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
+        this.state = state;
+        postings = state.postings();
+        this.log = log;
+        this.orders = orders;
+        matcher = new Matcher(state, log, mover::returnFragment);
+        gatherer = new Gatherer(state, log, policies, mover);
+        donor = new Donor(state, orders, gatherer, mover);
+        parker = new Parker(state, mover);
+        replenishedNanos = state.store().createTable(1);
+    }
+
+    /** Runs a new, valid order. */
+    public void submit(Order order, int quotaWaitMillis) {
+        matchOrder(order);
+        if (order.getRemaining() == 0) {
+            return;
+        }
+        if (order.isDay()) {
+            log.append(order.beginEvent(log, EventType.ORDER_RESTING));
+            gatherIfObtainable(orders.add(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER), order);
+        } else if (quotaWaitMillis > 0 && gatherer.planRequest(order, orders.getQueuedQuantity(order.getBook()))) {
+            log.append(order.beginEvent(log, EventType.ORDER_QUEUED));
+            long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
+            sendRequest(orders.add(order, state.clock().getLastTimestamp(), expiryNanos), order);
+        } else {
+            logExpiry(order);
+        }
+    }
+
+    /** Sees every imported event after the ledger has applied it. */
+    public void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.QUOTA_REQUESTED && log.canAppend()) {
+            donor.serveRequest(origin, event);
+        }
+    }
+
+    /** Returns the shard time from which {@link #runStep} has work. */
+    public long getNextDeadlineNanos() {
+        return state.books().hasReplenishedBook()
+                ? 0
+                : Math.min(orders.getNextTimerNanos(), parker.getNextReviewNanos());
+    }
+
+    /** Does one bounded piece of the work that is due. */
+    public void runStep() {
+        if (state.books().hasReplenishedBook()) {
+            reviewBook(state.books().takeReplenishedBook());
+        } else if (orders.getNextTimerNanos() <= state.clock().getShardTimeNanos()) {
+            fireTimer(orders.findNextTimer());
+        } else {
+            parker.reviewNextBook();
+        }
+    }
+
+    private void reviewBook(int book) {
+        if (orders.findBest(book) != NO_ROW
+                && !state.controls().isHalted(state.books().getInstrumentId(book))) {
+            replenishedNanos.set(book, 0, state.clock().getShardTimeNanos());
+            matchWaitingOrders(book);
+            if (orders.hasRestingOrders(book)) {
+                gatherForRestingOrders(book);
+            }
+        }
+        donor.forwardToClaim(book);
+        parker.scheduleReview(book);
+    }
+
+    private void matchWaitingOrders(int book) {
+        int filledCount = 0;
+        int skippedCount = 0;
+        int row = orders.findBest(book);
+        while (skippedCount < MAX_ORDERS_PER_STEP && crossesBest(row, book, Postings.WEIGHT_TRADABLE)) {
+            if (filledCount == MAX_ORDERS_PER_STEP) {
+                state.books().markReplenished(book);
+                return;
+            }
+            int next = orders.findNextInBook(row);
+            matchOrder(orders.load(row, waitingOrder));
+            if (waitingOrder.getRemaining() == 0) {
+                orders.remove(row);
+                filledCount++;
+            } else {
+                orders.saveProgress(row, waitingOrder);
+                skippedCount++;
+            }
+            row = next;
+        }
+    }
+
+    private void gatherForRestingOrders(int book) {
+        long quantityAhead = 0;
+        int row = orders.findBest(book);
+        for (int count = 0; count < MAX_ORDERS_PER_STEP && crossesBest(row, book, Postings.WEIGHT_OFFERED); count++) {
+            orders.load(row, waitingOrder);
+            if (!orders.hasTimer(row) && gatherer.planRequest(waitingOrder, quantityAhead)) {
+                sendRequest(row, waitingOrder);
+            }
+            quantityAhead += orders.hasTimer(row) ? waitingOrder.getRemaining() : 0;
+            row = orders.findNextInBook(row);
+        }
+    }
+
+    /** Returns whether {@code row} is an order whose limit reaches the best posting that has {@code weight}. */
+    private boolean crossesBest(int row, int book, int weight) {
+        int posting = row == NO_ROW ? NO_ROW : postings.getTrees().findFirstWeighted(book, weight);
+        return posting != NO_ROW && postings.getRank(posting) <= orders.getLimitRank(row);
+    }
+
+    private void fireTimer(int row) {
+        long requestNanos = orders.getNextTimerNanos() - getRetryNanos();
+        Order order = orders.load(row, waitingOrder);
+        orders.setTimer(row, WaitingOrders.NEVER);
+        if (order.isDay()) {
+            if (replenishedNanos.get(order.getBook(), 0) > requestNanos) {
+                gatherIfObtainable(row, order);
+            }
+        } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row) || !gatherIfObtainable(row, order)) {
+            orders.remove(row);
+            logExpiry(order);
+            if (orders.hasRestingOrders(order.getBook())) {
+                state.books().markReplenished(order.getBook());
+            }
+        }
+    }
+
+    private boolean gatherIfObtainable(int row, Order order) {
+        boolean obtainable = !state.controls().isHalted(order.getInstrumentId()) && gatherer.planRequest(order, 0);
+        if (obtainable) {
+            sendRequest(row, order);
+        }
+        return obtainable;
+    }
+
+    private void sendRequest(int row, Order order) {
+        gatherer.sendRequest(order, orders.getTimestamp(row));
+        orders.setTimer(row, Math.min(orders.getExpiryNanos(row), state.clock().getShardTimeNanos() + getRetryNanos()));
+    }
+
+    private long getRetryNanos() {
+        return state.contacts().getMaxRoundTripNanos(state.getLocalSite()) + RETRY_MARGIN_NANOS;
+    }
+
+    private void matchOrder(Order order) {
+        long filledBefore = order.getFilled();
+        matcher.match(order);
+        if (order.getFilled() > filledBefore) {
+            parker.recordFills(order.getBook(), order.getFilled() - filledBefore);
+        }
+    }
+
+    private void logExpiry(Order order) {
+        Reason reason = Reason.HALTED;
+        if (!state.controls().isHalted(order.getInstrumentId())) {
+            reason = gatherer.isFillableVenueWide(order) ? Reason.NO_LOCAL_QUOTA : Reason.SOLD_OUT;
+        }
+        log.append(order.beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, reason.value()));
+    }
+}

@@ -1,0 +1,54 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Sites;
+
+/** Holds every policy, so that an operator can switch between them, and turns split weights into valid shares. */
+public final class Policies {
+    private final QuotaPolicy staticPolicy = new EqualSplitPolicy(false);
+    private final QuotaPolicy naivePolicy = new EqualSplitPolicy(true);
+    private final ShardState state;
+
+    public Policies(ShardState state) {
+        this.state = state;
+    }
+
+    public QuotaPolicy getCurrent() {
+        return state.controls().getPolicyKind() == PolicyKind.STATIC ? staticPolicy : naivePolicy;
+    }
+
+    /**
+     * Sets the shares of a POSTED event. Whatever the weights, they sum to its quantity, each is 0 or at least its
+     * minimum, and an unavailable site gets none.
+     */
+    public void splitPosting(int book, Event posted) {
+        QuotaPolicy policy = getCurrent();
+        int home = state.getLocalSite();
+        int sites = state.contacts().getAvailableSites();
+        long minQuantity = posted.get(EventField.MIN_QUANTITY);
+        long unassigned = posted.get(EventField.QUANTITY);
+        double unassignedWeight = 0;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            unassignedWeight += Sites.contains(sites, site) ? policy.getSplitWeight(book, site) : 0;
+        }
+        for (int distance = 1; distance < MAX_SITE_COUNT; distance++) {
+            int site = (home + distance) % MAX_SITE_COUNT;
+            if (Sites.contains(sites, site)) {
+                double weight = policy.getSplitWeight(book, site);
+                long share = Math.clamp((long) (unassigned * weight / unassignedWeight), 0, unassigned);
+                unassignedWeight -= weight;
+                if (share >= minQuantity) {
+                    share = unassigned - share < minQuantity ? unassigned : share;
+                    posted.set(EventField.getQuantityField(site), share);
+                    unassigned -= share;
+                }
+            }
+        }
+        posted.set(EventField.getQuantityField(home), unassigned);
+    }
+}

@@ -1,0 +1,174 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Matcher;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.Treaps;
+
+/**
+ * Turns proposals into TRANSFER, PARK and RELEASE events. Each quantity is clamped to what this site holds and may move,
+ * and a proposal with an invalid recipient moves nothing.
+ *
+ * <p>Proposals of one kind for one instrument and recipient share an event until {@link #flush}, which the caller must
+ * invoke before anything else changes the ledger.
+ */
+public final class QuotaMover {
+    private final ShardState state;
+    private final Postings postings;
+    private final Escrow escrow;
+    private final EventLog log;
+    private final int localSite;
+
+    /** Transfers and parks both spend the share, so they use one batch and cannot overdraw it together. */
+    private final Batch shareBatch = new Batch();
+
+    private final Batch reserveBatch = new Batch();
+
+    public QuotaMover(ShardState state, EventLog log) {
+        this.state = state;
+        postings = state.postings();
+        escrow = state.escrow();
+        this.log = log;
+        localSite = state.getLocalSite();
+    }
+
+    /** Returns whether a park or release can be chosen soon: no vote is outstanding, and a peer is available. */
+    public boolean isReserveUsable() {
+        return state.reserves().isLocalReserveUsable()
+                && (state.contacts().getAvailableSites() & Sites.getPeerSet(localSite)) != Sites.EMPTY_SET;
+    }
+
+    /** Gives share to another site and returns the quantity given. */
+    public long transfer(int posting, int recipient, long quantity) {
+        boolean allowed = recipient != localSite && isValidRecipient(recipient) && isMovable(posting);
+        return allowed ? shareBatch.add(EventType.TRANSFER, posting, recipient, quantity) : 0;
+    }
+
+    /** Moves share to the reserve and returns the quantity parked. */
+    public long park(int posting, long quantity) {
+        return isReserveUsable() && isMovable(posting)
+                ? shareBatch.add(EventType.PARK, posting, localSite, quantity)
+                : 0;
+    }
+
+    /** Moves reserve to a site's share and returns the quantity. A frozen posting's reserve can only return here. */
+    public long release(int posting, int recipient, long quantity) {
+        boolean movable =
+                recipient == localSite ? !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED) : isMovable(posting);
+        boolean allowed =
+                movable && escrow.getReleasableReserve(posting) > 0 && isReserveUsable() && isValidRecipient(recipient);
+        return allowed ? reserveBatch.add(EventType.RELEASE, posting, recipient, quantity) : 0;
+    }
+
+    /**
+     * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
+     * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
+     */
+    public void moveBestQuota(int book, long limitRank, long orderQuantity, int recipient, long quantity) {
+        Treaps trees = postings.getTrees();
+        long missing = quantity;
+        int skippedCount = 0;
+        int posting = trees.findFirstWeighted(book, localSite);
+        while (posting != NO_ROW
+                && missing > 0
+                && postings.getRank(posting) <= limitRank
+                && skippedCount < Matcher.MAX_SKIPPED_POSTINGS) {
+            long moved = 0;
+            if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
+                long proposed = postings.getMinQuantity(posting) > 0 ? Long.MAX_VALUE : missing;
+                moved = transfer(posting, recipient, proposed);
+                moved += release(posting, recipient, proposed - moved);
+            }
+            missing -= moved;
+            skippedCount += moved == 0 ? 1 : 0;
+            posting = trees.findNextWeighted(posting, localSite);
+        }
+        flush();
+    }
+
+    /** Sends a share that is below the posting's minimum to its home, where such fragments add up. */
+    public void returnFragment(int posting) {
+        escrow.applyTransitions(posting);
+        int home = postings.getHome(posting);
+        if (state.contacts().isReachable(home)) {
+            transfer(posting, home, Long.MAX_VALUE);
+            flush();
+        }
+    }
+
+    public void flush() {
+        shareBatch.flush();
+        reserveBatch.flush();
+    }
+
+    /** After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is. */
+    private boolean isMovable(int posting) {
+        return !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN);
+    }
+
+    private boolean isValidRecipient(int site) {
+        return site >= 0 && state.membership().isActive(site);
+    }
+
+    /** One event under construction. The ledger does not reflect it yet, so it names each posting at most once. */
+    private final class Batch {
+        private final Event event = new Event();
+        private final int[] itemPostings = new int[Event.MAX_ITEM_COUNT];
+
+        long add(EventType type, int posting, int recipient, long proposedQuantity) {
+            int instrumentId = postings.getInstrumentId(posting);
+            int site = type == EventType.PARK ? 0 : recipient;
+            if (event.getType() != type
+                    || event.getInstrumentId() != instrumentId
+                    || event.get(EventField.SITE) != site
+                    || !hasRoomFor(posting)) {
+                flush();
+            }
+            long available = type == EventType.RELEASE
+                    ? escrow.getReleasableReserve(posting)
+                    : escrow.getSpendableShare(posting);
+            long quantity = Math.clamp(proposedQuantity, 0, available);
+            if (quantity == 0) {
+                return 0;
+            }
+            if (event.getItemCount() == 0) {
+                long epoch = type == EventType.TRANSFER ? 0 : state.reserves().getEpoch(localSite);
+                event.reset(type)
+                        .set(EventField.INSTRUMENT_ID, instrumentId)
+                        .set(EventField.SITE, site)
+                        .set(EventField.EPOCH, epoch);
+            }
+            itemPostings[event.getItemCount()] = posting;
+            event.addItem(
+                    postings.getAccountId(posting),
+                    postings.getRequestId(posting),
+                    postings.getPostingSite(posting),
+                    quantity);
+            return quantity;
+        }
+
+        void flush() {
+            if (event.getItemCount() > 0) {
+                log.append(event);
+                event.reset(event.getType());
+            }
+        }
+
+        private boolean hasRoomFor(int posting) {
+            for (int item = 0; item < event.getItemCount(); item++) {
+                if (itemPostings[item] == posting) {
+                    return false;
+                }
+            }
+            return event.getItemCount() < Event.MAX_ITEM_COUNT;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Takes an amend from its acceptance to its final answer. Only the home executes amends, which puts them in one order.
+ *
+ * <p>A reduction that the home's share does not cover freezes the posting. A site that has acknowledged the freeze leaves
+ * its share alone and releases its reserve into it, so the home can then retire from that share directly.
+ */
+final class Amends {
+    private final Postings postings;
+    private final Escrow escrow;
+    private final PendingRequests pending;
+    private final EventLog log;
+    private final RequestRules rules;
+    private final int localSite;
+    private final Request supersededAmend = new Request();
+
+    Amends(ShardState state, EventLog log) {
+        postings = state.postings();
+        escrow = state.escrow();
+        pending = state.pending();
+        this.log = log;
+        rules = new RequestRules(state);
+        localSite = state.getLocalSite();
+    }
+
+    /** Gives a client's amend its first answer. */
+    void run(Request amend) {
+        Reason reason = rules.checkAmend(amend);
+        int posting = postings.findFirst(amend.accountId, amend.targetRequestId, amend.instrumentId);
+        if (reason == Reason.NONE && posting == NO_ROW) {
+            boolean closed = postings.findClosedTotal(amend.accountId, amend.targetRequestId, amend.instrumentId)
+                    != Protocol.UNKNOWN_QUANTITY;
+            reason = closed ? Reason.TARGET_CLOSED : Reason.UNKNOWN_TARGET;
+        }
+        if (reason != Reason.NONE) {
+            amend.reject(log, reason);
+            return;
+        }
+        escrow.applyTransitions(posting);
+        executeOrForward(amend, posting);
+    }
+
+    /** Executes an amend that another site forwarded. */
+    void reviewForwarded(int row, Request amend) {
+        executeOrForward(amend, findTarget(row, amend));
+    }
+
+    /** Makes a pending reduction final once the frozen shares cover it. */
+    void reviewReduction(int row, Request amend) {
+        int posting = findTarget(row, amend);
+        if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+            rejectReduction(row, amend, Reason.TARGET_CLOSED);
+            return;
+        }
+        int frozenSites = pending.getAcknowledgingSites(row);
+        if (escrow.hasUndecidedMove(posting) || !tryAmendTotal(amend, posting, frozenSites)) {
+            pending.awaitAcknowledgements(row, findHoldingSites(posting) & ~frozenSites);
+        }
+    }
+
+    private void executeOrForward(Request amend, int posting) {
+        Reason reason = checkTarget(amend, posting);
+        if (reason != Reason.NONE) {
+            amend.reject(log, reason);
+        } else if (postings.getHome(posting) != localSite) {
+            log.append(beginPending(amend, EventType.AMEND_REQUESTED, posting)
+                    .set(EventField.SITE, postings.getHome(posting)));
+        } else if (amend.quantity == Protocol.UNCHANGED) {
+            log.append(beginFinal(amend, EventType.REPRICED, posting)
+                    .set(EventField.QUANTITY, escrow.getPostedQuantity(posting)));
+        } else {
+            supersedeReduction(amend, posting);
+            if (!tryAmendTotal(amend, posting, Sites.toSet(localSite))) {
+                log.append(beginPending(amend, EventType.REDUCTION_STARTED, posting));
+            }
+        }
+    }
+
+    private Reason checkTarget(Request amend, int posting) {
+        if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+            return Reason.TARGET_CLOSED;
+        }
+        if (amend.requestId <= postings.getLastAmendId(posting)) {
+            return Reason.STALE_AMEND;
+        }
+        long increase = amend.quantity - escrow.getPostedQuantity(posting);
+        return increase > 0 && !rules.canIssue(postings.getBook(posting), increase)
+                ? Reason.QUANTITY_LIMIT
+                : Reason.NONE;
+    }
+
+    /** Ends any pending reduction. If {@code amend} names no price, it takes over the reduction's. */
+    private void supersedeReduction(Request amend, int posting) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            int row = pending.findReduction(
+                    amend.accountId, amend.targetRequestId, amend.instrumentId, postings.getPostingSite(posting));
+            if (amend.price == Protocol.UNCHANGED) {
+                amend.price = pending.getPrice(row);
+            }
+            rejectReduction(row, supersededAmend.loadPending(pending, row), Reason.STALE_AMEND);
+        }
+    }
+
+    /** Logs the final answer and returns true, unless more must be retired than the shares of {@code sites} hold. */
+    private boolean tryAmendTotal(Request amend, int posting, int sites) {
+        long total = Math.max(amend.quantity, escrow.getFilled(posting) + escrow.getInDoubt(posting));
+        long excess = Math.max(0, escrow.getPostedQuantity(posting) - total);
+        Event amended = beginFinal(amend, EventType.AMENDED, posting).set(EventField.QUANTITY, total);
+        for (int distance = 0; distance < MAX_SITE_COUNT; distance++) {
+            int site = (localSite + distance) % MAX_SITE_COUNT;
+            if (Sites.contains(sites, site)) {
+                long retired = Math.min(
+                        excess, site == localSite ? escrow.getSpendableShare(posting) : escrow.getShare(posting, site));
+                amended.set(EventField.getQuantityField(site), retired);
+                excess -= retired;
+            }
+        }
+        if (excess == 0) {
+            log.append(amended);
+        }
+        return excess == 0;
+    }
+
+    private int findHoldingSites(int posting) {
+        int sites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            sites |= escrow.getHolding(posting, site) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        return sites;
+    }
+
+    private int findTarget(int row, Request amend) {
+        return escrow.findPosting(
+                amend.accountId, amend.targetRequestId, amend.instrumentId, pending.getPostingSite(row));
+    }
+
+    private void rejectReduction(int row, Request amend, Reason reason) {
+        log.append(amend.beginAnswer(log, EventType.REDUCTION_REJECTED, pending.getPostingSite(row))
+                .set(EventField.REASON, reason.value()));
+    }
+
+    private Event beginPending(Request amend, EventType type, int posting) {
+        return amend.beginAnswer(log, type, postings.getPostingSite(posting))
+                .set(EventField.PRICE, amend.price)
+                .set(EventField.QUANTITY, amend.quantity);
+    }
+
+    private Event beginFinal(Request amend, EventType type, int posting) {
+        return amend.beginAnswer(log, type, postings.getPostingSite(posting))
+                .set(EventField.SIDE, postings.getSide(posting).value())
+                .set(EventField.PRICE, amend.price == Protocol.UNCHANGED ? postings.getPrice(posting) : amend.price);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Takes a cancel from its acceptance to its final answer.
+ *
+ * <p>A site neither fills nor moves a posting after it applies CANCEL_PENDING, so its next IMPORTED event proves that it
+ * has stopped and follows all of its fills. The cancel is final once every site that holds quota, or could still obtain
+ * some, has acknowledged it. No quota needs to travel back.
+ */
+final class Cancels {
+    private final ShardState state;
+    private final Postings postings;
+    private final Escrow escrow;
+    private final PendingRequests pending;
+    private final WaitingOrders orders;
+    private final EventLog log;
+    private final PostingDuties duties;
+    private final Order order = new Order();
+
+    Cancels(ShardState state, EventLog log, WaitingOrders orders, PostingDuties duties) {
+        this.state = state;
+        postings = state.postings();
+        escrow = state.escrow();
+        pending = state.pending();
+        this.orders = orders;
+        this.log = log;
+        this.duties = duties;
+    }
+
+    /** Gives a client's cancel its first answer. */
+    void run(Request cancel) {
+        boolean found = cancelOrder(cancel);
+        int posting = findFirstPosting(cancel);
+        while (posting != NO_ROW) {
+            int next = postings.findNext(posting);
+            cancelPosting(cancel, posting);
+            found = true;
+            posting = next;
+        }
+        if (!found) {
+            cancelAbsentTarget(cancel);
+        }
+    }
+
+    /**
+     * Cancels the target if it is an order that waits here. The answer precedes this site's acknowledgement of a remote
+     * cancel, so the cancel's site cannot conclude that no site had the target.
+     */
+    boolean cancelOrder(Request cancel) {
+        int row = orders.findFirst(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
+        if (row == NO_ROW) {
+            return false;
+        }
+        orders.load(row, order);
+        if (orders.hasTimer(row)) {
+            state.books().markReplenished(order.getBook());
+        }
+        orders.remove(row);
+        log.appendBeforeAcknowledgement(order.beginEvent(log, EventType.ORDER_CANCELLED)
+                .set(EventField.REQUEST_ID, cancel.requestId)
+                .set(EventField.TARGET_REQUEST_ID, cancel.targetRequestId));
+        return true;
+    }
+
+    void cancelPosting(Request cancel, int posting) {
+        escrow.applyTransitions(posting);
+        int postingSite = postings.getPostingSite(posting);
+        if (findAwaitedSites(posting, Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
+                && !escrow.hasUndecidedMove(posting)) {
+            duties.reportDoubt(posting);
+            logCancelled(cancel, postingSite, escrow.getFilled(posting), Reason.NONE);
+        } else {
+            log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, postingSite));
+        }
+    }
+
+    /** Stops local fills of the target without an event. */
+    void stopPostings(Request cancel) {
+        for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
+            escrow.stopFilling(posting);
+        }
+    }
+
+    /** Gives a pending cancel its final answer if that is safe, and otherwise waits for the sites in the way. */
+    void review(int row, Request cancel) {
+        int postingSite = pending.getPostingSite(row);
+        int acknowledgingSites = pending.getAcknowledgingSites(row);
+        int awaitedSites = pending.isTombstone(row) ? getLoggingSites() & ~acknowledgingSites : Sites.EMPTY_SET;
+        boolean undecided = false;
+        long filled = Protocol.UNKNOWN_QUANTITY;
+        for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
+            if (pending.isTombstone(row) || postings.getPostingSite(posting) == postingSite) {
+                escrow.applyTransitions(posting);
+                duties.reportDoubt(posting);
+                awaitedSites |= findAwaitedSites(posting, acknowledgingSites);
+                undecided |= escrow.hasUndecidedMove(posting);
+                filled = Math.max(0, filled) + escrow.getFilled(posting);
+            }
+        }
+        if (awaitedSites != Sites.EMPTY_SET || undecided) {
+            pending.awaitAcknowledgements(row, awaitedSites);
+        } else if (filled != Protocol.UNKNOWN_QUANTITY) {
+            logCancelled(cancel, postingSite, filled, Reason.NONE);
+        } else if (pending.isTombstone(row) && pending.isAnswered(row)) {
+            log.append(cancel.beginAnswer(log, EventType.TOMBSTONE_REMOVED, postingSite));
+        } else {
+            long total = findClosedTotal(cancel);
+            boolean neverSeen = pending.isTombstone(row) && total == Protocol.UNKNOWN_QUANTITY;
+            logCancelled(cancel, postingSite, total, neverSeen ? Reason.UNKNOWN_TARGET : Reason.TARGET_CLOSED);
+        }
+    }
+
+    /** A tombstone raises the account's id floor in the end, so it may not name an id that the account has yet to use. */
+    private void cancelAbsentTarget(Request cancel) {
+        long total = findClosedTotal(cancel);
+        boolean ranHere = cancel.targetRequestId != cancel.requestId
+                && state.requests().findFirstEventIndex(cancel.accountId, cancel.targetRequestId, cancel.instrumentId)
+                        > 0;
+        if (total != Protocol.UNKNOWN_QUANTITY || ranHere) {
+            logCancelled(cancel, Event.UNKNOWN_SITE, total, Reason.TARGET_CLOSED);
+        } else if (cancel.targetRequestId <= 0 || cancel.targetRequestId >= cancel.requestId) {
+            cancel.reject(log, Reason.UNKNOWN_TARGET);
+        } else {
+            log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, Event.UNKNOWN_SITE));
+        }
+    }
+
+    /** Returns the sites outside {@code stoppedSites} that may yet fill the posting. The home may, by an amend. */
+    private int findAwaitedSites(int posting, int stoppedSites) {
+        int awaitedSites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (site == postings.getHome(posting)
+                    || escrow.getHolding(posting, site) > 0
+                    || mayReclaim(posting, site, Sites.getFirstPeer(site), stoppedSites)
+                    || mayReclaim(posting, site, Sites.getSecondPeer(site), stoppedSites)) {
+                awaitedSites |= Sites.toSet(site);
+            }
+        }
+        return awaitedSites & getLoggingSites() & ~stoppedSites;
+    }
+
+    /** A fence needs the third site's vote too. If that vote follows the cancel, it carries the cancel with it. */
+    private boolean mayReclaim(int posting, int site, int custodian, int stoppedSites) {
+        int otherVoter = Sites.getThirdSite(site, custodian);
+        return escrow.getReserve(posting, custodian) > 0
+                && (!Sites.contains(stoppedSites, otherVoter)
+                        || state.reserves().hasVoted(otherVoter, custodian));
+    }
+
+    private int getLoggingSites() {
+        int sites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            sites |= state.membership().mayLogEvents(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        return sites;
+    }
+
+    private int findFirstPosting(Request cancel) {
+        return postings.findFirst(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
+    }
+
+    private long findClosedTotal(Request cancel) {
+        return postings.findClosedTotal(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
+    }
+
+    private void logCancelled(Request cancel, int postingSite, long filled, Reason reason) {
+        log.append(cancel.beginAnswer(log, EventType.CANCELLED, postingSite)
+                .set(EventField.FILLED_QUANTITY, filled)
+                .set(EventField.REASON, reason.value()));
+    }
+}

@@ -1,0 +1,47 @@
+package dev.mulberry.engine.request;
+
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+
+/** The cancels that were committed while the shard could log no event. All of them run before it fills again. */
+final class DeferredCancels {
+    static final int KIND_CANCEL = 0;
+    static final int KIND_MASS_CANCEL = 1;
+
+    /** Another site's cancel of an order that waits here. */
+    static final int KIND_REMOTE_CANCEL = 2;
+
+    private static final int ACCOUNT_ID = 1;
+    private static final int REQUEST_ID = 2;
+    private static final int INSTRUMENT_ID = 3;
+    private static final int TARGET_REQUEST_ID = 4;
+
+    private final RowQueue queue;
+
+    DeferredCancels(StateStore store) {
+        queue = new RowQueue(store, TARGET_REQUEST_ID + 1);
+    }
+
+    int getCount() {
+        return queue.getCount();
+    }
+
+    void append(int kind, Request cancel) {
+        int row = queue.append(kind);
+        queue.set(row, ACCOUNT_ID, cancel.accountId);
+        queue.set(row, REQUEST_ID, cancel.requestId);
+        queue.set(row, INSTRUMENT_ID, cancel.instrumentId);
+        queue.set(row, TARGET_REQUEST_ID, cancel.targetRequestId);
+    }
+
+    /** Moves the oldest cancel into {@code cancel} and returns its kind. */
+    int removeOldest(Request cancel) {
+        int row = queue.getHead();
+        cancel.reset(
+                queue.getInt(row, ACCOUNT_ID),
+                queue.get(row, REQUEST_ID),
+                queue.getInt(row, INSTRUMENT_ID),
+                queue.get(row, TARGET_REQUEST_ID));
+        return (int) queue.removeHead();
+    }
+}

@@ -1,0 +1,189 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.state.RowScan;
+import dev.mulberry.engine.state.Scalar;
+
+/**
+ * Schedules the work that follows a request's first answer, in bounded steps: reviews of postings and pending requests,
+ * mass cancels, and the scans after a change that concerns the whole shard.
+ */
+public final class Lifecycle {
+    private final ShardState state;
+    private final Postings postings;
+    private final PendingRequests pending;
+    private final WaitingOrders orders;
+    private final EventLog log;
+    private final PostingDuties duties;
+    private final Cancels cancels;
+    private final Amends amends;
+    private final MassCancels massCancels;
+    private final DeferredCancels deferredCancels;
+    private final RowScan postingScan;
+    private final RowScan pendingScan;
+    private final RowScan bookScan;
+    private final Scalar scannedTransitionCount;
+    private final Request request = new Request();
+
+    public Lifecycle(ShardState state, EventLog log, WaitingOrders orders, QuotaMover mover) {
+        this.state = state;
+        postings = state.postings();
+        pending = state.pending();
+        this.orders = orders;
+        this.log = log;
+        duties = new PostingDuties(state, log, mover);
+        cancels = new Cancels(state, log, orders, duties);
+        amends = new Amends(state, log);
+        massCancels = new MassCancels(state, log, orders, cancels);
+        deferredCancels = new DeferredCancels(state.store());
+        postingScan = new RowScan(state.store(), postings);
+        pendingScan = new RowScan(state.store(), pending);
+        bookScan = new RowScan(state.store(), state.books().getRows());
+        scannedTransitionCount = state.store().createScalar();
+    }
+
+    /** Returns whether the request is an order that waits here, or a posting that no cancel has stopped here. */
+    public boolean isFillable(int accountId, long requestId, int instrumentId) {
+        int posting = postings.findFirst(accountId, requestId, instrumentId);
+        while (posting != NO_ROW && postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {
+            posting = postings.findNext(posting);
+        }
+        return posting != NO_ROW || orders.findFirst(accountId, requestId, instrumentId) != NO_ROW;
+    }
+
+    /** Acts on another site's cancel before its event arrives. */
+    public void applyEarlyCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        cancels.stopPostings(request.reset(accountId, requestId, instrumentId, targetRequestId));
+        cancelOrderOfRemoteRequest();
+    }
+
+    /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
+    public void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.CANCEL_PENDING) {
+            request.reset(
+                    event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId());
+            cancelOrderOfRemoteRequest();
+        } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED
+                && !state.membership().isJoining()) {
+            massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
+        } else if (event.getType() == EventType.SITE_JOINED) {
+            restartScans();
+        } else if (origin == state.getLocalSite()
+                && (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST))) {
+            // A replacement must not run again what its predecessor ran.
+            state.requests().raiseFloor(event.getAccountId(), event.getRequestId());
+        }
+    }
+
+    /** Drops the queued reviews of a site that is joining. It owes nothing yet, and scans everything when it starts. */
+    public void discardReviews() {
+        while (postings.hasQueuedReview()) {
+            postings.takeQueuedReview();
+        }
+        while (pending.hasQueuedReview()) {
+            pending.takeQueuedReview();
+        }
+    }
+
+    /** Has every posting, pending request and book reviewed. */
+    public void restartScans() {
+        scannedTransitionCount.set(state.transitions().getCount());
+        duties.beginScan();
+        postingScan.restart();
+        pendingScan.restart();
+        bookScan.restart();
+    }
+
+    /** Returns whether {@link #runUrgentStep} has work. */
+    public boolean hasUrgentWork() {
+        return massCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
+    }
+
+    public void runUrgentStep() {
+        if (massCancels.hasJob()) {
+            massCancels.runStep();
+        } else if (postings.hasQueuedReview()) {
+            reviewPosting(postings.takeQueuedReview());
+        } else {
+            reviewPendingRequest(pending.takeQueuedReview());
+        }
+    }
+
+    /** Returns the shard time from which {@link #runScanStep} has work. */
+    public long getNextScanNanos() {
+        boolean scanning = postingScan.isActive() || pendingScan.isActive() || bookScan.isActive();
+        return scanning || hasUnscannedTransition() ? 0 : duties.getNextScanNanos();
+    }
+
+    public void runScanStep() {
+        if (hasUnscannedTransition()) {
+            restartScans();
+        } else if (postingScan.isActive()) {
+            reviewPosting(postingScan.advance());
+        } else if (pendingScan.isActive()) {
+            int row = pendingScan.advance();
+            if (row != NO_ROW) {
+                pending.queueReview(row);
+            }
+        } else if (bookScan.isActive()) {
+            state.books().markReplenished(bookScan.advance());
+        } else {
+            restartScans();
+        }
+    }
+
+    Cancels getCancels() {
+        return cancels;
+    }
+
+    Amends getAmends() {
+        return amends;
+    }
+
+    MassCancels getMassCancels() {
+        return massCancels;
+    }
+
+    DeferredCancels getDeferredCancels() {
+        return deferredCancels;
+    }
+
+    private boolean hasUnscannedTransition() {
+        return scannedTransitionCount.get() < state.transitions().getCount();
+    }
+
+    private void cancelOrderOfRemoteRequest() {
+        if (log.canAppend()) {
+            cancels.cancelOrder(request);
+        } else if (orders.findFirst(request.accountId, request.targetRequestId, request.instrumentId) != NO_ROW) {
+            deferredCancels.append(DeferredCancels.KIND_REMOTE_CANCEL, request);
+        }
+    }
+
+    private void reviewPosting(int posting) {
+        if (posting != NO_ROW) {
+            duties.review(posting);
+        }
+    }
+
+    private void reviewPendingRequest(int row) {
+        if (row == NO_ROW) {
+            return;
+        }
+        request.loadPending(pending, row);
+        switch (pending.getKind(row)) {
+            case PendingRequests.KIND_CANCEL -> cancels.review(row, request);
+            case PendingRequests.KIND_REDUCTION -> amends.reviewReduction(row, request);
+            default -> amends.reviewForwarded(row, request);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.mulberry.engine.request;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.Scalar;
+
+/**
+ * Logs what this site owes for a posting without a request: suspension, the report of in-doubt quota, the release of a
+ * frozen reserve, and the close of a sold-out posting. A review is idempotent, so a needless one is harmless.
+ */
+final class PostingDuties {
+    private final ShardState state;
+    private final Postings postings;
+    private final Escrow escrow;
+    private final EventLog log;
+    private final QuotaMover mover;
+    private final int localSite;
+
+    /** The earliest shard time at which a posting's suspension timeout passes, or 0. */
+    private final Scalar nextSuspensionNanos;
+
+    /** 1 if a frozen posting's reserve could not be released, because the reserve was not usable then. */
+    private final Scalar releaseOwed;
+
+    PostingDuties(ShardState state, EventLog log, QuotaMover mover) {
+        this.state = state;
+        postings = state.postings();
+        escrow = state.escrow();
+        this.log = log;
+        this.mover = mover;
+        localSite = state.getLocalSite();
+        nextSuspensionNanos = state.store().createScalar();
+        releaseOwed = state.store().createScalar();
+    }
+
+    /** Returns the shard time from which all postings need another review. */
+    long getNextScanNanos() {
+        if (releaseOwed.get() != 0 && mover.isReserveUsable()) {
+            return 0;
+        }
+        return nextSuspensionNanos.get() == 0 ? Long.MAX_VALUE : nextSuspensionNanos.get();
+    }
+
+    void beginScan() {
+        nextSuspensionNanos.set(0);
+        releaseOwed.set(0);
+    }
+
+    void review(int posting) {
+        escrow.applyTransitions(posting);
+        boolean isHome = postings.getHome(posting) == localSite;
+        if (isHome) {
+            reportDoubt(posting);
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN)) {
+            state.pending()
+                    .queueReviewsOfTarget(
+                            postings.getAccountId(posting),
+                            postings.getRequestId(posting),
+                            postings.getInstrumentId(posting));
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+            return;
+        }
+        if (postings.getSuspendAfterMillis(posting) > 0) {
+            updateSuspension(posting);
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            releaseReserve(posting);
+        } else if (isHome && escrow.getRemaining(posting) == 0) {
+            log.append(beginEvent(EventType.POSTING_CLOSED, posting)
+                    .set(EventField.FILLED_QUANTITY, escrow.getFilled(posting)));
+        }
+    }
+
+    /** Tells the dealer of in-doubt quota that no site has reported yet. */
+    void reportDoubt(int posting) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
+            log.append(beginEvent(EventType.IN_DOUBT, posting).set(EventField.QUANTITY, escrow.getInDoubt(posting)));
+        }
+    }
+
+    private void releaseReserve(int posting) {
+        if (escrow.getReleasableReserve(posting) > 0 && mover.release(posting, localSite, Long.MAX_VALUE) == 0) {
+            releaseOwed.set(1);
+        }
+        mover.flush();
+    }
+
+    private void updateSuspension(int posting) {
+        int home = postings.getHome(posting);
+        boolean suspend = false;
+        if (!state.contacts().isReachable(home)) {
+            long dueNanos = state.contacts().getSilentSinceNanos(home)
+                    + postings.getSuspendAfterMillis(posting) * ShardClock.NANOS_PER_MILLI;
+            suspend = dueNanos <= state.clock().getShardTimeNanos()
+                    || postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED);
+            if (!suspend && (nextSuspensionNanos.get() == 0 || dueNanos < nextSuspensionNanos.get())) {
+                nextSuspensionNanos.set(dueNanos);
+            }
+        }
+        if (suspend != postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED)) {
+            log.append(beginEvent(suspend ? EventType.SUSPENDED : EventType.RESUMED, posting));
+        }
+    }
+
+    private Event beginEvent(EventType type, int posting) {
+        return log.beginAnswer(
+                        type,
+                        postings.getAccountId(posting),
+                        postings.getRequestId(posting),
+                        postings.getInstrumentId(posting))
+                .set(EventField.POSTING_SITE, postings.getPostingSite(posting));
+    }
+}

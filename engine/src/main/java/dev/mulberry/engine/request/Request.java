@@ -1,0 +1,67 @@
+package dev.mulberry.engine.request;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.state.KeyHash;
+import dev.mulberry.protocol.Reason;
+
+/** The client request being run. The instance is reused; an argument that its kind lacks is 0. */
+final class Request {
+    int accountId;
+    long requestId;
+    int instrumentId;
+    long targetRequestId;
+    short side;
+    short timeInForce;
+    long price;
+    long quantity;
+    long minQuantity;
+
+    /** A posting's suspension timeout or an order's quota wait. */
+    int timeoutMillis;
+
+    Request reset(int newAccountId, long newRequestId, int newInstrumentId, long newTargetRequestId) {
+        accountId = newAccountId;
+        requestId = newRequestId;
+        instrumentId = newInstrumentId;
+        targetRequestId = newTargetRequestId;
+        side = 0;
+        timeInForce = 0;
+        price = 0;
+        quantity = 0;
+        minQuantity = 0;
+        timeoutMillis = 0;
+        return this;
+    }
+
+    Request loadPending(PendingRequests pending, int row) {
+        reset(
+                pending.getAccountId(row),
+                pending.getRequestId(row),
+                pending.getInstrumentId(row),
+                pending.getTargetRequestId(row));
+        price = pending.getPrice(row);
+        quantity = pending.getQuantity(row);
+        return this;
+    }
+
+    /** Hashes what makes two requests with one id different. A retry may change its timeout. */
+    long hashArguments(int templateId) {
+        long kind = ((long) templateId << Integer.SIZE) | ((long) side << Short.SIZE) | timeInForce;
+        return KeyHash.combine(
+                KeyHash.combine(KeyHash.combine(kind, targetRequestId), price), KeyHash.combine(quantity, minQuantity));
+    }
+
+    Event beginAnswer(EventLog log, EventType type, int postingSite) {
+        return log.beginAnswer(type, accountId, requestId, instrumentId)
+                .set(EventField.TARGET_REQUEST_ID, targetRequestId)
+                .set(EventField.POSTING_SITE, postingSite);
+    }
+
+    void reject(EventLog log, Reason reason) {
+        log.append(beginAnswer(log, EventType.REJECTED, 0).set(EventField.REASON, reason.value()));
+    }
+}

@@ -1,0 +1,242 @@
+package dev.mulberry.engine.request;
+
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.RequestTable;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.policy.Policies;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import org.agrona.DirectBuffer;
+
+/** Decodes client commands, runs each at most once, and answers those that cannot run. */
+public final class RequestIntake {
+    private final PostCommandDecoder postDecoder = new PostCommandDecoder();
+    private final AmendCommandDecoder amendDecoder = new AmendCommandDecoder();
+    private final OrderCommandDecoder orderDecoder = new OrderCommandDecoder();
+    private final CancelCommandDecoder cancelDecoder = new CancelCommandDecoder();
+    private final Request request = new Request();
+    private final Order order = new Order();
+
+    private final ShardState state;
+    private final EventLog log;
+    private final EngineListener listener;
+    private final RequestRules rules;
+    private final Policies policies;
+    private final WaitingOrders orders;
+    private final OrderQueue orderQueue;
+    private final Lifecycle lifecycle;
+
+    public RequestIntake(
+            ShardState state,
+            EventLog log,
+            EngineListener listener,
+            Policies policies,
+            WaitingOrders orders,
+            OrderQueue orderQueue,
+            Lifecycle lifecycle) {
+        this.state = state;
+        this.log = log;
+        this.listener = listener;
+        rules = new RequestRules(state);
+        this.policies = policies;
+        this.orders = orders;
+        this.orderQueue = orderQueue;
+        this.lifecycle = lifecycle;
+    }
+
+    public void applyPost(DirectBuffer buffer, int offset) {
+        postDecoder.wrap(buffer, offset, PostCommandDecoder.BLOCK_LENGTH, PostCommandDecoder.SCHEMA_VERSION);
+        request.reset(postDecoder.accountId(), postDecoder.requestId(), postDecoder.instrumentId(), 0);
+        request.side = postDecoder.side();
+        request.price = postDecoder.price();
+        request.quantity = postDecoder.quantity();
+        request.minQuantity = postDecoder.minQuantity();
+        request.timeoutMillis = postDecoder.suspendAfterSilenceMillis();
+        admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
+    }
+
+    public void applyOrder(DirectBuffer buffer, int offset) {
+        orderDecoder.wrap(buffer, offset, OrderCommandDecoder.BLOCK_LENGTH, OrderCommandDecoder.SCHEMA_VERSION);
+        request.reset(orderDecoder.accountId(), orderDecoder.requestId(), orderDecoder.instrumentId(), 0);
+        request.side = orderDecoder.side();
+        request.timeInForce = orderDecoder.timeInForce();
+        request.price = orderDecoder.price();
+        request.quantity = orderDecoder.quantity();
+        request.minQuantity = orderDecoder.minQuantity();
+        request.timeoutMillis = orderDecoder.quotaWaitMillis();
+        admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
+    }
+
+    public void applyAmend(DirectBuffer buffer, int offset) {
+        amendDecoder.wrap(buffer, offset, AmendCommandDecoder.BLOCK_LENGTH, AmendCommandDecoder.SCHEMA_VERSION);
+        request.reset(
+                amendDecoder.accountId(),
+                amendDecoder.requestId(),
+                amendDecoder.instrumentId(),
+                amendDecoder.targetRequestId());
+        request.price = amendDecoder.price();
+        request.quantity = amendDecoder.quantity();
+        admitRequest(AmendCommandDecoder.TEMPLATE_ID, state.pending().getCount());
+    }
+
+    public void applyCancel(DirectBuffer buffer, int offset) {
+        cancelDecoder.wrap(buffer, offset, CancelCommandDecoder.BLOCK_LENGTH, CancelCommandDecoder.SCHEMA_VERSION);
+        request.reset(
+                cancelDecoder.accountId(),
+                cancelDecoder.requestId(),
+                cancelDecoder.instrumentId(),
+                cancelDecoder.targetRequestId());
+        // A cancel that stops something needs no room of its own: such cancels are bounded by their targets.
+        boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        int rowCount =
+                state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
+        admitRequest(CancelCommandDecoder.TEMPLATE_ID, stopsTarget ? 0 : rowCount);
+    }
+
+    public void applyMassCancel(int accountId, long requestId, int instrumentId) {
+        request.reset(accountId, requestId, instrumentId, 0);
+        if (!RequestRules.isValidId(accountId) || requestId <= 0 || instrumentId < Protocol.ALL_INSTRUMENTS) {
+            refuseRequest(Reason.INVALID_ARGUMENT);
+        } else if (log.getRefusalReason() == Reason.SITE_RETIRED) {
+            refuseRequest(Reason.SITE_RETIRED);
+        } else if (log.canAppend()) {
+            lifecycle.getMassCancels().accept(request);
+        } else if (lifecycle.getDeferredCancels().getCount() >= state.settings().maxLiveRows()) {
+            refuseRequest(Reason.OVERLOADED);
+        } else {
+            deferCancel(DeferredCancels.KIND_MASS_CANCEL);
+        }
+    }
+
+    public boolean hasDeferredCancel() {
+        return lifecycle.getDeferredCancels().getCount() > 0;
+    }
+
+    /** Runs the oldest deferred cancel. The shard must be able to append events. */
+    public void runDeferredCancel() {
+        switch (lifecycle.getDeferredCancels().removeOldest(request)) {
+            case DeferredCancels.KIND_CANCEL -> admitRequest(CancelCommandDecoder.TEMPLATE_ID, 0);
+            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().accept(request);
+            default -> lifecycle.getCancels().cancelOrder(request);
+        }
+    }
+
+    /** Runs {@link #request} unless it ran before; {@code rowCount} is the size of the table that it may grow. */
+    private void admitRequest(int templateId, int rowCount) {
+        if (!RequestRules.isValidId(request.accountId)
+                || !RequestRules.isValidId(request.instrumentId)
+                || request.requestId <= 0) {
+            refuseRequest(Reason.INVALID_ARGUMENT);
+            return;
+        }
+        RequestTable requests = state.requests();
+        long argumentHash = request.hashArguments(templateId);
+        RequestTable.Status status =
+                requests.getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash);
+        Reason refusal = findRefusal(templateId == CancelCommandDecoder.TEMPLATE_ID, status, rowCount);
+        if (status == RequestTable.Status.DUPLICATE) {
+            long firstEventIndex =
+                    requests.findFirstEventIndex(request.accountId, request.requestId, request.instrumentId);
+            listener.onDuplicate(request.accountId, request.requestId, request.instrumentId, firstEventIndex);
+        } else if (refusal != Reason.NONE) {
+            refuseRequest(refusal);
+        } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && !log.canAppend()) {
+            lifecycle.getCancels().stopPostings(request);
+            deferCancel(DeferredCancels.KIND_CANCEL);
+        } else {
+            log.acknowledgeImports();
+            long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
+            requests.addRequest(
+                    request.accountId, request.requestId, request.instrumentId, argumentHash, firstEventIndex);
+            runRequest(templateId, status == RequestTable.Status.CANCELLED);
+        }
+    }
+
+    /** A cancel is safe to repeat and to defer, so fewer conditions refuse it. */
+    private Reason findRefusal(boolean isCancel, RequestTable.Status status, int rowCount) {
+        if (status == RequestTable.Status.ID_REUSED) {
+            return Reason.REQUEST_ID_REUSED;
+        }
+        if (status == RequestTable.Status.FORGOTTEN && !isCancel) {
+            return Reason.OUTCOME_UNKNOWN;
+        }
+        Reason logRefusal = log.getRefusalReason();
+        if (logRefusal == Reason.SITE_RETIRED || (logRefusal != Reason.NONE && !isCancel)) {
+            return logRefusal;
+        }
+        if (!isCancel && hasDeferredCancel()) {
+            return Reason.UNAVAILABLE;
+        }
+        return rowCount >= state.settings().maxLiveRows() ? Reason.OVERLOADED : Reason.NONE;
+    }
+
+    private void runRequest(int templateId, boolean cancelledInAdvance) {
+        if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
+            lifecycle.getCancels().run(request);
+        } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
+            lifecycle.getAmends().run(request);
+        } else {
+            Reason reason = cancelledInAdvance ? Reason.TARGET_CLOSED : rules.checkTerms(request);
+            if (reason != Reason.NONE) {
+                request.reject(log, reason);
+            } else if (templateId == OrderCommandDecoder.TEMPLATE_ID) {
+                runOrder();
+            } else {
+                runPost();
+            }
+        }
+    }
+
+    private void runOrder() {
+        Side postingSide = Books.getOppositeSide(Side.get(request.side));
+        long minQuantity = request.timeInForce == TimeInForce.FOK.value() ? request.quantity : request.minQuantity;
+        int book = state.books().findOrCreate(request.instrumentId, postingSide);
+        order.setIdentity(request.accountId, request.requestId, request.instrumentId);
+        order.setTerms(
+                book,
+                Books.computeRank(postingSide, request.price),
+                minQuantity,
+                request.timeInForce == TimeInForce.DAY.value());
+        order.setProgress(0, request.quantity, Event.FLAG_FIRST);
+        orderQueue.submit(order, request.timeoutMillis);
+    }
+
+    private void runPost() {
+        int book = state.books().findOrCreate(request.instrumentId, Side.get(request.side));
+        if (!rules.canIssue(book, request.quantity)) {
+            request.reject(log, Reason.QUANTITY_LIMIT);
+            return;
+        }
+        Event posted = log.beginAnswer(EventType.POSTED, request.accountId, request.requestId, request.instrumentId)
+                .set(EventField.SIDE, request.side)
+                .set(EventField.PRICE, request.price)
+                .set(EventField.QUANTITY, request.quantity)
+                .set(EventField.MIN_QUANTITY, request.minQuantity > 1 ? request.minQuantity : 0)
+                .set(EventField.SUSPEND_AFTER_MILLIS, request.timeoutMillis);
+        policies.splitPosting(book, posted);
+        log.append(posted);
+    }
+
+    private void deferCancel(int kind) {
+        lifecycle.getDeferredCancels().append(kind, request);
+        listener.onCancelDeferred(request.accountId, request.requestId, request.instrumentId, request.targetRequestId);
+    }
+
+    private void refuseRequest(Reason reason) {
+        listener.onRefused(request.accountId, request.requestId, request.instrumentId, reason);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.mulberry.engine.request;
+
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+
+/** The checks of a request's arguments. Each returns the reason for a rejection, or {@code NONE}. */
+final class RequestRules {
+    /** Three sites may each issue up to this much into a book concurrently, and the sum still fits a long. */
+    private static final long MAX_BOOK_QUANTITY = 1000 * EngineSettings.MAX_QUANTITY;
+
+    private final ShardState state;
+
+    RequestRules(ShardState state) {
+        this.state = state;
+    }
+
+    static boolean isValidId(int id) {
+        return id >= 0 && id <= EngineSettings.MAX_ID;
+    }
+
+    /** Checks a posting or an order. */
+    Reason checkTerms(Request request) {
+        if (state.controls().isDisabled(request.accountId)) {
+            return Reason.ACCOUNT_DISABLED;
+        }
+        if (request.side > Side.SELL.value()
+                || request.timeInForce > TimeInForce.DAY.value()
+                || request.timeoutMillis < 0) {
+            return Reason.INVALID_ARGUMENT;
+        }
+        if (request.price <= 0) {
+            return Reason.INVALID_PRICE;
+        }
+        if (request.quantity <= 0 || request.minQuantity < 0 || request.minQuantity > request.quantity) {
+            return Reason.INVALID_QUANTITY;
+        }
+        if (request.quantity > EngineSettings.MAX_QUANTITY) {
+            return Reason.QUANTITY_LIMIT;
+        }
+        return state.controls().isHalted(request.instrumentId) ? Reason.HALTED : Reason.NONE;
+    }
+
+    /** An amend is allowed during a halt, so that a dealer can correct its prices before trading resumes. */
+    Reason checkAmend(Request request) {
+        if (state.controls().isDisabled(request.accountId)) {
+            return Reason.ACCOUNT_DISABLED;
+        }
+        if (request.price < 0) {
+            return Reason.INVALID_PRICE;
+        }
+        if (request.quantity < 0) {
+            return Reason.INVALID_QUANTITY;
+        }
+        if (request.quantity > EngineSettings.MAX_QUANTITY) {
+            return Reason.QUANTITY_LIMIT;
+        }
+        boolean changesNothing = request.price == Protocol.UNCHANGED && request.quantity == Protocol.UNCHANGED;
+        return changesNothing ? Reason.INVALID_ARGUMENT : Reason.NONE;
+    }
+
+    /** Returns whether the book's sums stay in range if {@code quantity} more is issued into it. */
+    boolean canIssue(int book, long quantity) {
+        return state.books().getIssuedQuantity(book) + quantity <= MAX_BOOK_QUANTITY;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.mulberry.engine.site;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+
+/** The leader's logged observations of the links to the peers. They steer policy and never affect safety. */
+public final class Contacts {
+    private static final long DEFAULT_ROUND_TRIP_NANOS = 70 * ShardClock.NANOS_PER_MILLI;
+    private static final long MAX_DURATION_NANOS = Integer.MAX_VALUE * ShardClock.NANOS_PER_MILLI;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int UNREACHABLE = LAYOUT.addLong();
+    private static final int ROUND_TRIP_NANOS = LAYOUT.addLong();
+    private static final int SILENT_SINCE_NANOS = LAYOUT.addLong();
+
+    private final Table sites;
+    private final Membership membership;
+
+    public Contacts(StateStore store, Membership membership) {
+        sites = store.createTable(LAYOUT.getWidth());
+        this.membership = membership;
+    }
+
+    public void update(int site, boolean reachable, long roundTripNanos, long silenceNanos, long nowNanos) {
+        sites.set(site, UNREACHABLE, reachable ? 0 : 1);
+        sites.set(site, SILENT_SINCE_NANOS, nowNanos - Math.clamp(silenceNanos, 0, MAX_DURATION_NANOS));
+        if (roundTripNanos > 0) {
+            sites.set(site, ROUND_TRIP_NANOS, Math.min(roundTripNanos, MAX_DURATION_NANOS));
+        }
+    }
+
+    public boolean isReachable(int site) {
+        return sites.get(site, UNREACHABLE) == 0;
+    }
+
+    /** Returns the set of active, reachable sites, this one included: those that quota may be exchanged with. */
+    public int getAvailableSites() {
+        int availableSites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (membership.isActive(site) && isReachable(site)) {
+                availableSites |= Sites.toSet(site);
+            }
+        }
+        return availableSites;
+    }
+
+    public long getRoundTripNanos(int site) {
+        long measuredNanos = sites.get(site, ROUND_TRIP_NANOS);
+        return measuredNanos > 0 ? measuredNanos : DEFAULT_ROUND_TRIP_NANOS;
+    }
+
+    /** Returns the longer of the round trips from {@code localSite} to its peers. */
+    public long getMaxRoundTripNanos(int localSite) {
+        return Math.max(
+                getRoundTripNanos(Sites.getFirstPeer(localSite)), getRoundTripNanos(Sites.getSecondPeer(localSite)));
+    }
+
+    /** Returns the shard time at which an unreachable site was last heard. */
+    public long getSilentSinceNanos(int site) {
+        return sites.get(site, SILENT_SINCE_NANOS);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.mulberry.engine.site;
+
+import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+
+/** This shard's copy of the site's operator controls, and the accounts' cancel-on-disconnect timeouts. */
+public final class Controls {
+    private static final int POLICY = 0;
+    private static final int DISABLED_FEATURES = 1;
+    private static final int PARK_PERCENT = 2;
+    private static final int PARK_IDLE_MILLIS = 3;
+
+    private final Scalar version;
+    private final Scalar venueHalted;
+    private final IntMap haltedInstruments;
+    private final IntMap disabledAccounts;
+    private final IntMap disconnectTimeoutsMillis;
+    private final Table policyValues;
+
+    public Controls(StateStore store) {
+        version = store.createScalar();
+        venueHalted = store.createScalar();
+        haltedInstruments = new IntMap(store);
+        disabledAccounts = new IntMap(store);
+        disconnectTimeoutsMillis = new IntMap(store);
+        policyValues = store.createTable(1);
+        setPolicySettings(PolicySettings.DEFAULT);
+    }
+
+    public long getVersion() {
+        return version.get();
+    }
+
+    public void raiseVersion(long newVersion) {
+        version.set(Math.max(version.get(), newVersion));
+    }
+
+    public boolean isHalted(int instrumentId) {
+        return venueHalted.get() != 0 || haltedInstruments.get(instrumentId) != 0;
+    }
+
+    /** Sets the halt of one instrument or, for a negative id, of the venue. Returns whether it changed. */
+    public boolean setHalted(int instrumentId, boolean halted) {
+        int value = halted ? 1 : 0;
+        int oldValue = instrumentId < 0 ? venueHalted.getInt() : haltedInstruments.get(instrumentId);
+        if (instrumentId < 0) {
+            venueHalted.set(value);
+        } else {
+            haltedInstruments.put(instrumentId, value);
+        }
+        return value != oldValue;
+    }
+
+    public int[] getHaltedInstrumentIds() {
+        return haltedInstruments.getSortedKeys();
+    }
+
+    public boolean isDisabled(int accountId) {
+        return disabledAccounts.get(accountId) != 0;
+    }
+
+    public void setDisabled(int accountId, boolean disabled) {
+        disabledAccounts.put(accountId, disabled ? 1 : 0);
+    }
+
+    public int[] getDisabledAccountIds() {
+        return disabledAccounts.getSortedKeys();
+    }
+
+    public int getDisconnectTimeoutMillis(int accountId) {
+        return disconnectTimeoutsMillis.get(accountId);
+    }
+
+    public void setDisconnectTimeoutMillis(int accountId, int timeoutMillis) {
+        disconnectTimeoutsMillis.put(accountId, Math.max(0, timeoutMillis));
+    }
+
+    public int[] getDisconnectTimeoutAccountIds() {
+        return disconnectTimeoutsMillis.getSortedKeys();
+    }
+
+    public PolicyKind getPolicyKind() {
+        return PolicyKind.get((short) policyValues.get(POLICY, 0));
+    }
+
+    public int getDisabledFeatures() {
+        return (int) policyValues.get(DISABLED_FEATURES, 0);
+    }
+
+    public int getParkPercent() {
+        return (int) policyValues.get(PARK_PERCENT, 0);
+    }
+
+    public int getParkIdleMillis() {
+        return (int) policyValues.get(PARK_IDLE_MILLIS, 0);
+    }
+
+    public PolicySettings getPolicySettings() {
+        return new PolicySettings(getPolicyKind(), getDisabledFeatures(), getParkPercent(), getParkIdleMillis());
+    }
+
+    public void setPolicySettings(PolicySettings settings) {
+        policyValues.set(POLICY, 0, settings.policy().value());
+        policyValues.set(DISABLED_FEATURES, 0, settings.disabledFeatures());
+        policyValues.set(PARK_PERCENT, 0, Math.clamp(settings.parkPercent(), 0, 100));
+        policyValues.set(PARK_IDLE_MILLIS, 0, Math.max(1, settings.parkIdleMillis()));
+    }
+}

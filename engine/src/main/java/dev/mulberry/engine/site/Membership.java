@@ -1,0 +1,173 @@
+package dev.mulberry.engine.site;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+
+/**
+ * The incarnations of the sites. An incarnation's log closes when both survivors have logged SITE_RETIRED, and the next
+ * one begins when both have logged SITE_JOINED. Imports are causal, so whoever has both SITE_RETIRED events has the
+ * retired log up to the larger of the two survivors' indexes: that is the cut-off, and no event needs to name it.
+ */
+public final class Membership {
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int INCARNATION = LAYOUT.addInt();
+    private static final int RETIRED_INCARNATION_COUNT = LAYOUT.addInt();
+    private static final int ADMITTED_INCARNATION = LAYOUT.addInt();
+    private static final int RETIRE_VOTERS = LAYOUT.addInt();
+    private static final int JOIN_VOTERS = LAYOUT.addInt();
+    private static final int JOIN_TIMESTAMP = LAYOUT.addLong();
+
+    private final Table sites;
+    private final Table cutoffsByIncarnation;
+    private final Scalar localIncarnation;
+    private final OriginLogs logs;
+    private final int localSite;
+    private final int siteCount;
+
+    public Membership(StateStore store, OriginLogs logs, int localSite, int siteCount) {
+        sites = store.createTable(LAYOUT.getWidth());
+        cutoffsByIncarnation = store.createTable(MAX_SITE_COUNT);
+        localIncarnation = store.createScalar();
+        this.logs = logs;
+        this.localSite = localSite;
+        this.siteCount = siteCount;
+    }
+
+    public int getIncarnation(int site) {
+        return sites.getInt(site, INCARNATION);
+    }
+
+    public boolean isRetired(int site, int incarnation) {
+        return incarnation < sites.getInt(site, RETIRED_INCARNATION_COUNT);
+    }
+
+    public boolean isAdmitted(int site, int incarnation) {
+        return incarnation <= sites.getInt(site, ADMITTED_INCARNATION);
+    }
+
+    /** Returns whether the site exists and may be given quota. */
+    public boolean isActive(int site) {
+        return site < siteCount && !isRetired(site, getIncarnation(site));
+    }
+
+    /** Returns whether the site's log is closed and no replacement has joined. */
+    public boolean isClosed(int site) {
+        return sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site);
+    }
+
+    /** Returns whether the site can log an event that this one does not have yet. */
+    public boolean mayLogEvents(int site) {
+        return site < siteCount && (!isClosed(site) || sites.getInt(site, JOIN_VOTERS) != Sites.EMPTY_SET);
+    }
+
+    /** Returns whether a peer of {@code site} is closed, and {@code site} has not logged its replacement. */
+    public boolean hasClosedPeer(int site) {
+        return awaitsJoinVote(Sites.getFirstPeer(site), site) || awaitsJoinVote(Sites.getSecondPeer(site), site);
+    }
+
+    /** Returns whether this engine is a replacement that is still importing the history before its start. */
+    public boolean isJoining() {
+        return getIncarnation(localSite) < localIncarnation.get();
+    }
+
+    public boolean isLocalSiteRetired() {
+        return isRetired(localSite, localIncarnation.getInt());
+    }
+
+    public long getCutoffIndex(int site, int incarnation) {
+        int closedCount = getIncarnation(site) + (isClosed(site) ? 1 : 0);
+        return incarnation < closedCount ? cutoffsByIncarnation.get(incarnation, site) : Long.MAX_VALUE;
+    }
+
+    public int getIncarnationAt(int origin, long index) {
+        int incarnation = 0;
+        while (getCutoffIndex(origin, incarnation) < index) {
+            incarnation++;
+        }
+        return incarnation;
+    }
+
+    /** A closed log does not hold the frontier. Its replacement stamps above the SITE_JOINED events. */
+    public long computeFrontier() {
+        long frontier = Long.MAX_VALUE;
+        for (int site = 0; site < siteCount; site++) {
+            if (mayLogEvents(site)) {
+                frontier = Math.min(frontier, Math.max(logs.getLastTimestamp(site), sites.get(site, JOIN_TIMESTAMP)));
+            }
+        }
+        return frontier;
+    }
+
+    public void orderRetirement(int site, int incarnation) {
+        raiseValue(site, RETIRED_INCARNATION_COUNT, incarnation + 1);
+    }
+
+    public void orderJoin(int site, int incarnation) {
+        raiseValue(site, RETIRED_INCARNATION_COUNT, incarnation);
+        raiseValue(site, ADMITTED_INCARNATION, incarnation);
+        if (site == localSite && logs.getLastIndex(localSite) == 0 && incarnation > localIncarnation.get()) {
+            localIncarnation.set(incarnation);
+        }
+    }
+
+    /** Reserves stay safe only while two sites survive, so a second retirement waits for the first's replacement. */
+    public boolean isRetireVoteDue(int peer) {
+        return !isActive(peer)
+                && !hasVoted(peer, RETIRE_VOTERS, localSite)
+                && !hasVoted(Sites.getThirdSite(localSite, peer), RETIRE_VOTERS, localSite);
+    }
+
+    public boolean isJoinVoteDue(int peer) {
+        return isAdmitted(peer, getIncarnation(peer) + 1) && awaitsJoinVote(peer, localSite);
+    }
+
+    /** Applies a SITE_RETIRED event and returns whether it closed the log. */
+    public boolean applyRetireVote(int voter, int site) {
+        if (isActive(voter)) {
+            orderRetirement(site, getIncarnation(site));
+        }
+        if (!addVote(site, RETIRE_VOTERS, voter)) {
+            return false;
+        }
+        orderRetirement(site, getIncarnation(site));
+        cutoffsByIncarnation.set(getIncarnation(site), site, logs.getLastIndex(site));
+        // Only the closed site can have voted to retire a survivor, and its replacement must not inherit that vote.
+        sites.setInt(Sites.getFirstPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        sites.setInt(Sites.getSecondPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        return true;
+    }
+
+    /** Applies a SITE_JOINED event. The second one starts the new incarnation. */
+    public void applyJoinVote(int voter, int site, long timestamp) {
+        raiseValue(site, ADMITTED_INCARNATION, getIncarnation(site) + 1);
+        sites.set(site, JOIN_TIMESTAMP, Math.max(sites.get(site, JOIN_TIMESTAMP), timestamp));
+        if (addVote(site, JOIN_VOTERS, voter)) {
+            sites.addInt(site, INCARNATION, 1);
+            sites.setInt(site, RETIRE_VOTERS, Sites.EMPTY_SET);
+            sites.setInt(site, JOIN_VOTERS, Sites.EMPTY_SET);
+        }
+    }
+
+    private boolean awaitsJoinVote(int site, int voter) {
+        return isClosed(site) && !hasVoted(site, JOIN_VOTERS, voter);
+    }
+
+    private boolean hasVoted(int site, int votersColumn, int voter) {
+        return Sites.contains(sites.getInt(site, votersColumn), voter);
+    }
+
+    /** Returns whether both peers of {@code site} have now voted. */
+    private boolean addVote(int site, int votersColumn, int voter) {
+        int voters = sites.getInt(site, votersColumn) | Sites.toSet(voter);
+        sites.setInt(site, votersColumn, voters);
+        return voters == Sites.getPeerSet(site);
+    }
+
+    private void raiseValue(int site, int column, int minimum) {
+        sites.setInt(site, column, Math.max(sites.getInt(site, column), minimum));
+    }
+}

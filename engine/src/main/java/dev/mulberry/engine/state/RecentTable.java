@@ -1,0 +1,104 @@
+package dev.mulberry.engine.state;
+
+/**
+ * A map of the most recently added keys: a ring of entries, each chained to the previous entry of its bucket.
+ *
+ * <p>A chain ends where it reaches an evicted sequence number, so eviction unlinks nothing and an insertion is an append
+ * plus one bucket update. There are few buckets, which keeps them in the cache; that suits a table that is written for
+ * every request and searched rarely.
+ */
+public final class RecentTable {
+    public static final long ABSENT = -1;
+
+    private static final int ENTRIES_PER_BUCKET = 64;
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int FIRST_KEY = LAYOUT.addLong();
+    private static final int SECOND_KEY = LAYOUT.addLong();
+    private static final int VALUE = LAYOUT.addLong();
+    private static final int DISTANCE_TO_PREVIOUS = LAYOUT.addInt();
+    private static final int TIME = LAYOUT.addInt();
+
+    private final Table entries;
+    private final Table buckets;
+    private final Scalar lastSequence;
+    private final Scalar evictedSequence;
+    private final int capacity;
+    private final int ringMask;
+    private final int bucketMask;
+
+    /** Creates a table whose {@code capacity} is a power of two. */
+    public RecentTable(StateStore store, int capacity) {
+        entries = store.createTable(LAYOUT.getWidth());
+        buckets = store.createTable(1);
+        lastSequence = store.createScalar();
+        evictedSequence = store.createScalar();
+        this.capacity = capacity;
+        // With spare room in the ring, the newest entries never share a page with the oldest, which can be discarded.
+        ringMask = 2 * Math.max(capacity, entries.getRowsPerPage()) - 1;
+        bucketMask = Math.max(1, capacity / ENTRIES_PER_BUCKET) - 1;
+    }
+
+    public int getCount() {
+        return (int) (lastSequence.get() - evictedSequence.get());
+    }
+
+    /** Adds an entry that hides any older one with its key, evicting the oldest entry if the table is full. */
+    public void append(long firstKey, long secondKey, long value, int time) {
+        if (getCount() == capacity) {
+            evictOldest();
+        }
+        long sequence = lastSequence.add(1);
+        int row = getRow(sequence);
+        int bucket = computeBucket(firstKey, secondKey);
+        entries.set(row, FIRST_KEY, firstKey);
+        entries.set(row, SECOND_KEY, secondKey);
+        entries.set(row, VALUE, value);
+        entries.setInt(row, TIME, time);
+        entries.setInt(row, DISTANCE_TO_PREVIOUS, (int) Math.min(capacity, sequence - buckets.get(bucket, 0)));
+        buckets.set(bucket, 0, sequence);
+    }
+
+    /** Returns the key's newest value, or {@link #ABSENT}. */
+    public long find(long firstKey, long secondKey) {
+        long sequence = buckets.get(computeBucket(firstKey, secondKey), 0);
+        while (sequence > evictedSequence.get()) {
+            int row = getRow(sequence);
+            if (entries.get(row, SECOND_KEY) == secondKey && entries.get(row, FIRST_KEY) == firstKey) {
+                return entries.get(row, VALUE);
+            }
+            sequence -= entries.getInt(row, DISTANCE_TO_PREVIOUS);
+        }
+        return ABSENT;
+    }
+
+    public long getOldestFirstKey() {
+        return entries.get(getOldestRow(), FIRST_KEY);
+    }
+
+    public long getOldestSecondKey() {
+        return entries.get(getOldestRow(), SECOND_KEY);
+    }
+
+    public int getOldestTime() {
+        return entries.getInt(getOldestRow(), TIME);
+    }
+
+    public void evictOldest() {
+        int row = getRow(evictedSequence.add(1));
+        if (((row + 1) & (entries.getRowsPerPage() - 1)) == 0) {
+            entries.discardPage(row);
+        }
+    }
+
+    private int getOldestRow() {
+        return getRow(evictedSequence.get() + 1);
+    }
+
+    private int getRow(long sequence) {
+        return (int) sequence & ringMask;
+    }
+
+    private int computeBucket(long firstKey, long secondKey) {
+        return (int) KeyHash.combine(firstKey, secondKey) & bucketMask;
+    }
+}

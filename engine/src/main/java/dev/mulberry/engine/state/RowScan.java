@@ -1,0 +1,30 @@
+package dev.mulberry.engine.state;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+/** A scan of a pool that advances one row per step, so that it can be spread over many entries. */
+public final class RowScan {
+    private final RowPool pool;
+    private final Scalar nextRow;
+
+    public RowScan(StateStore store, RowPool pool) {
+        this.pool = pool;
+        nextRow = store.createScalar();
+    }
+
+    /** Starts again. Every row that is live from now until the scan ends is visited. */
+    public void restart() {
+        nextRow.set(pool.getLastRow());
+    }
+
+    public boolean isActive() {
+        return nextRow.get() != NO_ROW;
+    }
+
+    /** Returns the next row of an active scan, or {@link Table#NO_ROW} if that row is free. */
+    public int advance() {
+        int row = nextRow.getInt();
+        nextRow.add(-1);
+        return pool.isLive(row) ? row : NO_ROW;
+    }
+}
