@@ -1,0 +1,70 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel that it has not
+ * acknowledged, outside the log and on the live connection, and stops filling the targets at once. That is always safe,
+ * and a lost message costs only time, since the cancel itself follows in the log.
+ */
+final class CancelForwarder {
+    private static final int SCAN_STEP_ROWS = 256;
+    private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Shard shard;
+    private final ShippingSender sender;
+    private final SiteLink link;
+    private final List<PendingCancel> unsentCancels = new ArrayList<>();
+    private boolean isActive;
+    private int scanCursor;
+    private long nextScanNanos;
+
+    CancelForwarder(Shard shard, ShippingSender sender, SiteLink link) {
+        this.shard = shard;
+        this.sender = sender;
+        this.link = link;
+    }
+
+    /** Starts forwarding with a scan of all pending cancels, continues it, or stops it. */
+    void setActive(boolean isReceiverBehind) {
+        if (!isActive) {
+            scanCursor = 0;
+            nextScanNanos = 0;
+        }
+        isActive = isReceiverBehind;
+    }
+
+    void onCancelPending(int origin, Event event) {
+        if (isActive && origin != link.getSite()) {
+            unsentCancels.add(new PendingCancel(
+                    event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId()));
+            if (unsentCancels.size() >= SCAN_STEP_ROWS) {
+                flushCancels();
+            }
+        }
+    }
+
+    boolean isScanDue(long nowNanos) {
+        return isActive && nowNanos >= nextScanNanos;
+    }
+
+    void scanNextRows(long nowNanos) {
+        scanCursor = shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
+        if (scanCursor == 0) {
+            nextScanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
+        }
+    }
+
+    void flushCancels() {
+        if (!unsentCancels.isEmpty()) {
+            sender.sendEarlyCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), unsentCancels);
+            unsentCancels.clear();
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.mulberry.node.shipping;
+
+import java.util.List;
+
+/**
+ * The state that a shard's leader sends to its counterpart at another site.
+ *
+ * @param term the sender's Raft term
+ * @param sessionId a random number that identifies one leadership of the sender
+ * @param sentNanos the sender's monotonic time, strictly increasing within a session
+ * @param echoSessionId the session of the newest heartbeat that the sender has from the receiver's site
+ * @param echoSentNanos the {@code sentNanos} of that heartbeat
+ * @param echoDelayNanos how long ago the sender received that heartbeat
+ * @param sites the sender's view of each site, its own included
+ */
+record Heartbeat(
+        long term,
+        long sessionId,
+        long sentNanos,
+        long echoSessionId,
+        long echoSentNanos,
+        long echoDelayNanos,
+        List<SiteView> sites) {}

@@ -1,0 +1,212 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.ImportResult;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
+final class LeaderSession {
+    private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact) {}
+
+    private final Shard shard;
+    private final ShippingSender sender;
+    private final RollbackCheck rollbackCheck;
+    private final SiteLinkTable statusTable;
+    private final SiteLinks links;
+    private final Peer[] peers;
+    private final ShardImporter importer;
+    private final SiteMembership membership;
+    private long nextCheckNanos;
+    private long checkProposedBytes;
+    private boolean isHeartbeatDue;
+
+    LeaderSession(Shard shard, ShippingSender sender, SiteLinkTable statusTable, long nowNanos) {
+        this.shard = shard;
+        this.sender = sender;
+        this.statusTable = statusTable;
+        long sessionId = shard.getLoopContext().getRandom().nextLong(1, Long.MAX_VALUE);
+        links = SiteLinks.createLinks(shard.getNodeContext().getSite(), sessionId, nowNanos);
+        peers = links.toList().stream()
+                .map(link -> new Peer(
+                        link,
+                        new SiteExporter(shard, sender, link),
+                        new ContactMonitor(shard, links, link.getSite(), nowNanos)))
+                .toArray(Peer[]::new);
+        importer = new ShardImporter(shard, links);
+        membership = new SiteMembership(shard);
+        rollbackCheck = new RollbackCheck(shard, links);
+        rollbackCheck.evaluateAnswers();
+    }
+
+    void onHeartbeat(int source, Heartbeat heartbeat, long nowNanos) {
+        Peer peer = getPeer(Address.getSite(source));
+        SiteLink link = peer.link;
+        if (!link.isNewer(heartbeat, nowNanos)) {
+            return;
+        }
+        boolean isNewSession = link.isNewSession(heartbeat);
+        boolean isHeardAgain = !isNewSession && !link.isHeard(nowNanos);
+        link.recordHeartbeat(Address.getNodeId(source), heartbeat, nowNanos);
+        if (isHeardAgain) {
+            for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
+                importer.getSubscription(origin).onSiteHeardAgain(link.getSite(), nowNanos);
+            }
+        }
+        isHeartbeatDue |= isNewSession || isHeardAgain;
+        peer.exporter.applyRequests(isNewSession);
+        importer.updateBacklogLimits(nowNanos);
+        rollbackCheck.evaluateAnswers();
+    }
+
+    void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
+        importer.getSubscription(batch.origin()).onEventBatch(sourceSite, batch, events);
+    }
+
+    void onEvent(int origin, Event event) {
+        for (Peer peer : peers) {
+            peer.exporter.onEvent(origin, event);
+        }
+    }
+
+    void onImport(int origin, ImportResult result) {
+        importer.onImport(origin, result);
+    }
+
+    long poll(long nowNanos) {
+        if (nowNanos >= nextCheckNanos) {
+            nextCheckNanos = SiteExporter.computeNextTick(nowNanos, HEARTBEAT_INTERVAL_NANOS);
+            runPeriodicChecks(nowNanos);
+            isHeartbeatDue = true;
+        }
+        long deadlineNanos = Math.min(nextCheckNanos, importer.poll(nowNanos));
+        for (Peer peer : peers) {
+            deadlineNanos = Math.min(deadlineNanos, peer.exporter.poll(nowNanos));
+        }
+        if (importer.advanceWindows() || isHeartbeatDue) {
+            isHeartbeatDue = false;
+            for (Peer peer : peers) {
+                sendHeartbeat(peer.link, nowNanos);
+            }
+        }
+        return deadlineNanos;
+    }
+
+    /** Ends the session, so that a history read that completes later sends nothing. */
+    void close() {
+        for (Peer peer : peers) {
+            peer.exporter.suspendSending();
+        }
+        statusTable.publishStatuses(shard.getShardId(), List.of());
+    }
+
+    private void runPeriodicChecks(long nowNanos) {
+        importer.checkProgress(nowNanos, HEARTBEAT_INTERVAL_NANOS);
+        rollbackCheck.evaluateAnswers();
+        for (Peer peer : peers) {
+            if (!peer.link.isHeard(nowNanos)) {
+                peer.exporter.suspendSending();
+            }
+        }
+        // These decisions read the committed state, so they wait until the previous ones have been applied.
+        if (shard.getProposedBytes() - shard.getUnappliedBytes() >= checkProposedBytes) {
+            for (Peer peer : peers) {
+                membership.proposeChanges(peer.link);
+                peer.contact.proposeChanges(nowNanos);
+            }
+            checkProposedBytes = shard.getProposedBytes();
+        }
+        statusTable.publishStatuses(
+                shard.getShardId(), List.of(createStatus(peers[0], nowNanos), createStatus(peers[1], nowNanos)));
+    }
+
+    /** Until the other site's leader answers, every node of that site gets the heartbeat, and followers ignore it. */
+    private void sendHeartbeat(SiteLink link, long nowNanos) {
+        List<SiteView> views = new ArrayList<>(NodeId.MAX_SITE_COUNT);
+        for (int site = 0; site < NodeId.MAX_SITE_COUNT; site++) {
+            views.add(createView(site, link.getSite(), nowNanos));
+        }
+        sender.sendHeartbeat(
+                link.isHeard(nowNanos)
+                        ? List.of(link.getLeaderNodeId())
+                        : shard.getNodeContext().getTopology().getNodeIds(link.getSite()),
+                link.createHeartbeat(shard.getRaftGroup().getTerm(), views, nowNanos));
+    }
+
+    private SiteView createView(int site, int receiverSite, long nowNanos) {
+        ShardEngine engine = shard.getEngine();
+        NodeContext node = shard.getNodeContext();
+        int incarnation = SiteMembership.getAdmittedIncarnation(engine, site);
+        boolean isRemote = site != node.getSite();
+        return new SiteView(
+                incarnation,
+                engine.isRetired(site, incarnation),
+                incarnation == 0 ? 0 : engine.getCutoffIndex(site, incarnation - 1),
+                isRemote
+                        && links.getLink(site).isConnected(engine, nowNanos)
+                        && node.getClockGuard().hasReference(),
+                isRemote && getPeer(site).contact.isSilent(nowNanos),
+                importer.getSubscription(site).createProgress(receiverSite));
+    }
+
+    private SiteLinkStatus createStatus(Peer peer, long nowNanos) {
+        ShardEngine engine = shard.getEngine();
+        int site = peer.link.getSite();
+        int localSite = shard.getNodeContext().getSite();
+        int incarnation = engine.getIncarnation(site);
+        long cutoffIndex = engine.getCutoffIndex(site, incarnation);
+        return new SiteLinkStatus(
+                shard.getShardId(),
+                site,
+                incarnation,
+                getCondition(site),
+                peer.contact.getRoute(nowNanos),
+                peer.link.getRoundTripNanos(),
+                Math.max(
+                        0,
+                        importer.getSubscription(site).getSourceProgress().committedIndex()
+                                - engine.getLastIndex(site)),
+                Math.max(
+                        0,
+                        engine.getLastIndex(localSite)
+                                - Math.max(
+                                        engine.getImportedIndex(site, localSite),
+                                        peer.link.getView(localSite).log().committedIndex())),
+                cutoffIndex == ShardEngine.NO_CUTOFF ? SiteLinkStatus.NO_CUTOFF : cutoffIndex);
+    }
+
+    private SiteLinkStatus.Condition getCondition(int site) {
+        ShardEngine engine = shard.getEngine();
+        int localSite = shard.getNodeContext().getSite();
+        if (engine.isRetired(localSite, SiteMembership.getAdmittedIncarnation(engine, localSite))) {
+            return SiteLinkStatus.Condition.LOCAL_SITE_RETIRED;
+        }
+        if (rollbackCheck.isRolledBack()) {
+            return SiteLinkStatus.Condition.LOCAL_SITE_ROLLED_BACK;
+        }
+        if (engine.isRetired(site, engine.getIncarnation(site))) {
+            return SiteLinkStatus.Condition.RETIRED;
+        }
+        if (importer.getSubscription(site).isDiverged()) {
+            return SiteLinkStatus.Condition.DIVERGED;
+        }
+        if (importer.isDelayedByTimestamp(site)) {
+            return SiteLinkStatus.Condition.FUTURE_TIMESTAMP;
+        }
+        return engine.isReachable(site) ? SiteLinkStatus.Condition.HEALTHY : SiteLinkStatus.Condition.UNREACHABLE;
+    }
+
+    private Peer getPeer(int remoteSite) {
+        return peers[0].link.getSite() == remoteSite ? peers[0] : peers[1];
+    }
+}

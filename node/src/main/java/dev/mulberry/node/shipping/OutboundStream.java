@@ -1,0 +1,111 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryPage;
+import dev.mulberry.storage.history.HistoryQuery;
+import dev.mulberry.storage.history.OriginLog;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Sends one origin log to one other site, as far as that site's latest request allows. Recent events come from the
+ * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk connection.
+ */
+final class OutboundStream {
+    private final Shard shard;
+    private final ShippingSender sender;
+    private final SiteLink link;
+    private final int origin;
+    private final int maxBatchBytes;
+    private final int pageBytes;
+    private final HistoryEvent event = new HistoryEvent();
+    private final LongAdder historyReadCounter;
+    private final LongAdder failedReadCounter;
+
+    private int streamId;
+    private long nextIndex = 1;
+    private long limitIndex;
+    private boolean isReading;
+
+    OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin) {
+        this.shard = shard;
+        this.sender = sender;
+        this.link = link;
+        this.origin = origin;
+        NodeContext node = shard.getNodeContext();
+        maxBatchBytes = node.getSettings().scaleSize(32 << 10, 256);
+        pageBytes = node.getSettings().scaleSize(256 << 10, 2048);
+        historyReadCounter = node.getCounters().getCounter("shipping_history_reads");
+        failedReadCounter = node.getCounters().getCounter("shipping_failed_history_reads");
+    }
+
+    void applyRequest(LogProgress request, boolean isNewSession) {
+        long firstMissingIndex = Math.max(1, request.receivedIndex() + 1);
+        boolean isRestart = isNewSession || request.streamId() != streamId;
+        nextIndex = isRestart ? firstMissingIndex : Math.max(nextIndex, firstMissingIndex);
+        streamId = request.streamId();
+        limitIndex = request.limitIndex();
+    }
+
+    /** Sends nothing more until the next request. */
+    void suspendSending() {
+        limitIndex = 0;
+    }
+
+    boolean hasSendableEvents() {
+        return !isReading
+                && nextIndex <= limitIndex
+                && nextIndex <= shard.getEngine().getLastIndex(origin);
+    }
+
+    /** Sends one batch from memory, or starts to read one from disk. Requires {@link #hasSendableEvents}. */
+    void sendNextBatch() {
+        OriginLog log = shard.getHistory().getLog(origin);
+        if (!log.readRecent(nextIndex, event)) {
+            long fromIndex = nextIndex;
+            isReading = true;
+            historyReadCounter.increment();
+            log.read(HistoryQuery.ofRange(fromIndex, limitIndex, pageBytes), page -> sendPage(fromIndex, page));
+            return;
+        }
+        long firstTimestamp = event.getTimestamp();
+        long index = nextIndex;
+        sender.startBatch(origin, index);
+        do {
+            sender.addToBatch(event);
+            index++;
+        } while (index <= limitIndex && sender.getBatchBytes() < maxBatchBytes && log.readRecent(index, event));
+        finishBatch(firstTimestamp);
+    }
+
+    private void sendPage(long fromIndex, HistoryPage page) {
+        isReading = false;
+        shard.requestPoll();
+        if (fromIndex != nextIndex || !hasSendableEvents()) {
+            return;
+        }
+        if (page.getEventCount() == 0) {
+            failedReadCounter.increment();
+            suspendSending();
+            return;
+        }
+        sender.startBatch(origin, fromIndex);
+        for (int row = 0; row < page.getEventCount(); row++) {
+            sender.addToBatch(page.getEvent(row));
+        }
+        finishBatch(page.getEvent(0).getTimestamp());
+    }
+
+    private void finishBatch(long firstTimestamp) {
+        int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
+        boolean isBacklog =
+                LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
+        int sentCount = sender.sendBatch(isBacklog ? Address.toBulk(destination) : destination);
+        nextIndex += sentCount;
+        if (sentCount == 0) {
+            suspendSending();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.raft.RaftGroup;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a shard that may have been restored from old disks from spending its quota a second time.
+ *
+ * <p>Raft repairs a replica with an old disk from the others, but cannot tell whether all of them are old. It only knows
+ * that all have restarted. The leader then logs no event until each other site that is not retired has answered that it
+ * holds no more of this site's origin log than the leader does. An ordinary failover needs no other site.
+ */
+final class RollbackCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
+
+    private final Shard shard;
+    private final SiteLinks links;
+    private final int localSite;
+    private final LongAdder rollbackCounter;
+    private boolean isRolledBack;
+
+    RollbackCheck(Shard shard, SiteLinks links) {
+        this.shard = shard;
+        this.links = links;
+        localSite = shard.getNodeContext().getSite();
+        rollbackCounter = shard.getNodeContext().getCounters().getCounter("shipping_rollbacks_detected");
+    }
+
+    /** Returns whether another site holds events of this site that this leader does not have. */
+    boolean isRolledBack() {
+        return isRolledBack;
+    }
+
+    /** Compares the origin log with the other sites' latest answers, and allows or forbids new events. */
+    void evaluateAnswers() {
+        boolean hasConflict = reportsConflict(links.first()) || reportsConflict(links.second());
+        if (hasConflict && !isRolledBack) {
+            rollbackCounter.increment();
+            LOG.error(
+                    "Shard {} fills nothing: its origin log ends at index {}, and another site holds events that it lacks",
+                    shard.getShardId(),
+                    shard.getEngine().getLastIndex(localSite));
+        }
+        isRolledBack = hasConflict;
+        RaftGroup group = shard.getRaftGroup();
+        if (group.isRollbackPossible() && !hasConflict && !isAwaited(links.first()) && !isAwaited(links.second())) {
+            group.confirmNoRollback();
+        }
+        shard.setOriginLogVerified(!group.isRollbackPossible() && !hasConflict);
+    }
+
+    /** A replacement site legitimately lacks its predecessor's events until it has imported them. */
+    private boolean reportsConflict(SiteLink link) {
+        SiteView view = link.getView(localSite);
+        long knownIndex = Math.max(shard.getEngine().getLastIndex(localSite), view.predecessorCutoffIndex());
+        return hasValidAnswer(link) && (view.log().diverged() || view.log().receivedIndex() > knownIndex);
+    }
+
+    private boolean isAwaited(SiteLink link) {
+        ShardEngine engine = shard.getEngine();
+        return hasValidAnswer(link)
+                ? engine.getLastIndex(localSite) < link.getView(localSite).predecessorCutoffIndex()
+                : !engine.isRetired(link.getSite(), engine.getIncarnation(link.getSite()));
+    }
+
+    /** Returns whether the other site has answered this leadership, and takes it for the active incarnation. */
+    private boolean hasValidAnswer(SiteLink link) {
+        ShardEngine engine = shard.getEngine();
+        SiteView view = link.getView(localSite);
+        return link.hasAnswered()
+                && !link.isRetired(engine)
+                && !view.retired()
+                && view.incarnation() == SiteMembership.getAdmittedIncarnation(engine, localSite);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.ImportResult;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.Counters;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shard.Shard;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving side of a shard's leader: a subscription and an importer for each origin log. */
+final class ShardImporter {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardImporter.class);
+
+    private static final long ALARM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Shard shard;
+    private final SiteLinks links;
+    private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
+    private final LongAdder rejectedImportCounter;
+    private final LongAdder futureTimestampCounter;
+    private long nextAlarmNanos;
+
+    ShardImporter(Shard shard, SiteLinks links) {
+        this.shard = shard;
+        this.links = links;
+        Arrays.setAll(
+                importersByOrigin,
+                origin -> new OriginImporter(shard, origin, new Subscription(shard, links, origin), importersByOrigin));
+        Counters counters = shard.getNodeContext().getCounters();
+        rejectedImportCounter = counters.getCounter("shipping_rejected_imports");
+        futureTimestampCounter = counters.getCounter("shipping_future_timestamps");
+    }
+
+    Subscription getSubscription(int origin) {
+        return importersByOrigin[origin].getSubscription();
+    }
+
+    boolean isDelayedByTimestamp(int origin) {
+        return importersByOrigin[origin].isDelayedByTimestamp();
+    }
+
+    void onImport(int origin, ImportResult result) {
+        OriginImporter importer = importersByOrigin[origin];
+        // After a reset, commands that were proposed before it can still succeed and pass the importer's position.
+        if (result != ImportResult.COMPLETE || shard.getEngine().getLastIndex(origin) > importer.getProposedIndex()) {
+            rejectedImportCounter.increment();
+            importer.resetToCommitted();
+        }
+    }
+
+    /** Proposes what can be imported, and returns the next deadline. Progress in one log may unblock another. */
+    long poll(long nowNanos) {
+        long deadlineNanos = Loop.NO_DEADLINE;
+        boolean hasQueuedEvents = false;
+        for (OriginImporter importer : importersByOrigin) {
+            deadlineNanos = Math.min(deadlineNanos, importer.poll(nowNanos));
+            hasQueuedEvents |= importer.getSubscription().getQueue().peekBatch() != null;
+        }
+        return hasQueuedEvents ? deadlineNanos : Loop.NO_DEADLINE;
+    }
+
+    /** Returns whether any window moved, which the sources must be told. */
+    boolean advanceWindows() {
+        boolean hasMoved = false;
+        for (OriginImporter importer : importersByOrigin) {
+            hasMoved |= importer.getSubscription().advanceWindow(importer.getProposedIndex());
+        }
+        return hasMoved;
+    }
+
+    /**
+     * Keeps the import of a site's backlog within what the third site has received of it. This site's later events depend
+     * on what it imports, so going further would stop the third site from importing and confirming them.
+     */
+    void updateBacklogLimits(long nowNanos) {
+        ShardEngine engine = shard.getEngine();
+        for (SiteLink link : links.toList()) {
+            int origin = link.getSite();
+            SiteLink thirdSite = links.getThirdSiteLink(origin);
+            SiteView view = thirdSite.getView(origin);
+            boolean isConfirming = thirdSite.isConnected(engine, nowNanos)
+                    && !thirdSite.isBehind(engine, shard.getNodeContext().getSite());
+            // Without a link of its own the third site gets the backlog from here, and only once it is committed here.
+            importersByOrigin[origin].setBacklogLimitIndex(
+                    isConfirming && view.connected() ? view.log().receivedIndex() : Long.MAX_VALUE);
+        }
+    }
+
+    /** Does the periodic checks. Called every {@code intervalNanos}. */
+    void checkProgress(long nowNanos, long intervalNanos) {
+        updateBacklogLimits(nowNanos);
+        for (int origin = 0; origin < importersByOrigin.length; origin++) {
+            OriginImporter importer = importersByOrigin[origin];
+            ReceivedBatch batch = importer.getSubscription().getQueue().peekBatch();
+            if (batch != null && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
+                importer.resetToCommitted();
+            }
+            importer.getSubscription().checkProgress(nowNanos, intervalNanos);
+            if (importer.isDelayedByTimestamp()) {
+                raiseTimestampAlarm(origin, nowNanos);
+            }
+        }
+    }
+
+    private void raiseTimestampAlarm(int origin, long nowNanos) {
+        futureTimestampCounter.increment();
+        if (nowNanos >= nextAlarmNanos) {
+            nextAlarmNanos = nowNanos + ALARM_INTERVAL_NANOS;
+            LOG.warn(
+                    "Shard {} delays event {} of site {}: its timestamp is too far ahead of reference time",
+                    shard.getShardId(),
+                    importersByOrigin[origin].getProposedIndex() + 1,
+                    NodeId.formatSiteName(origin));
+        }
+    }
+}

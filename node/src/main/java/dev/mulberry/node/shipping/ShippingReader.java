@@ -1,0 +1,111 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shipping.codec.EarlyCancelsDecoder;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
+import dev.mulberry.node.shipping.codec.MessageHeaderDecoder;
+import dev.mulberry.node.shipping.codec.SiteFlagsDecoder;
+import dev.mulberry.node.shipping.codec.SiteViewDecoder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks and decodes the messages of {@code shipping.xml}. */
+final class ShippingReader {
+    /** Receives well-formed messages. {@code source} is the sender's address. */
+    interface Handler {
+        void onHeartbeat(int source, Heartbeat heartbeat);
+
+        /** {@code batch} and {@code events} are valid only during the call. The events are unchecked. */
+        void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events);
+
+        void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel);
+    }
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+    private final EventBatchDecoder batch = new EventBatchDecoder();
+    private final EarlyCancelsDecoder earlyCancels = new EarlyCancelsDecoder();
+    private final DirectBuffer events = new UnsafeBuffer();
+    private final Handler handler;
+
+    ShippingReader(Handler handler) {
+        this.handler = handler;
+    }
+
+    /** Passes a message, whose header must be complete, to the handler. A malformed or unknown one is ignored. */
+    void readMessage(int source, DirectBuffer buffer, int offset, int length) {
+        int blockLength = header.wrap(buffer, offset).blockLength();
+        int tailLength = length - MessageHeaderDecoder.ENCODED_LENGTH - blockLength;
+        int templateId = header.templateId();
+        if (tailLength < 0) {
+            return;
+        }
+        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
+            batch.wrapAndApplyHeader(buffer, offset, header);
+            readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
+        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
+            heartbeat.wrapAndApplyHeader(buffer, offset, header);
+            handler.onHeartbeat(source, readHeartbeat());
+        } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
+            earlyCancels.wrapAndApplyHeader(buffer, offset, header);
+            readEarlyCancels(source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
+        }
+    }
+
+    private void readEventBatch(int source, int availableBytes) {
+        if (availableBytes > 0 && batch.eventsLength() == availableBytes && batch.origin() < NodeId.MAX_SITE_COUNT) {
+            batch.wrapEvents(events);
+            handler.onEventBatch(source, batch, events);
+        }
+    }
+
+    private void readEarlyCancels(int source, int availableBytes) {
+        if (availableBytes < 0) {
+            return;
+        }
+        EarlyCancelsDecoder.CancelsDecoder cancels = earlyCancels.cancels();
+        if (cancels.actingBlockLength() < EarlyCancelsDecoder.CancelsDecoder.sbeBlockLength()
+                || (long) cancels.count() * cancels.actingBlockLength() > availableBytes) {
+            return;
+        }
+        for (EarlyCancelsDecoder.CancelsDecoder cancel : cancels) {
+            handler.onEarlyCancel(
+                    source,
+                    earlyCancels.senderIncarnation(),
+                    new PendingCancel(
+                            cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId()));
+        }
+    }
+
+    private Heartbeat readHeartbeat() {
+        return new Heartbeat(
+                heartbeat.term(),
+                heartbeat.sessionId(),
+                heartbeat.sentNanos(),
+                heartbeat.echoSessionId(),
+                heartbeat.echoSentNanos(),
+                heartbeat.echoDelayNanos(),
+                List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())));
+    }
+
+    private static SiteView readView(SiteViewDecoder view) {
+        SiteFlagsDecoder flags = view.flags();
+        LogProgress log = new LogProgress(
+                view.committedIndex(),
+                view.committedTimestamp(),
+                view.receivedIndex(),
+                view.streamId(),
+                view.limitIndex(),
+                flags.diverged());
+        return new SiteView(
+                view.incarnation(),
+                flags.retired(),
+                view.predecessorCutoffIndex(),
+                flags.connected(),
+                flags.silent(),
+                log);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Counters;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.EarlyCancelsEncoder;
+import dev.mulberry.node.shipping.codec.EventBatchEncoder;
+import dev.mulberry.node.shipping.codec.HeartbeatEncoder;
+import dev.mulberry.node.shipping.codec.MessageHeaderEncoder;
+import dev.mulberry.node.shipping.codec.SiteViewEncoder;
+import dev.mulberry.storage.history.HistoryEvent;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Encodes and sends the messages of {@code shipping.xml} for one shard replica, one message at a time. */
+final class ShippingSender {
+    private static final int EVENTS_LENGTH_OFFSET =
+            MessageHeaderEncoder.ENCODED_LENGTH + EventBatchEncoder.BLOCK_LENGTH;
+    private static final int EVENTS_OFFSET = EVENTS_LENGTH_OFFSET + EventBatchEncoder.eventsHeaderLength();
+
+    private final MutableDirectBuffer output = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+    private final EventBatchEncoder batchEncoder = new EventBatchEncoder();
+    private final EarlyCancelsEncoder cancelsEncoder = new EarlyCancelsEncoder();
+    private final Shard shard;
+    private final LongAdder sentEventCounter;
+    private final LongAdder sentByteCounter;
+    private int batchBytes;
+    private int batchEventCount;
+
+    ShippingSender(Shard shard) {
+        this.shard = shard;
+        Counters counters = shard.getNodeContext().getCounters();
+        sentEventCounter = counters.getCounter("shipping_sent_events");
+        sentByteCounter = counters.getCounter("shipping_sent_bytes");
+    }
+
+    void startBatch(int origin, long firstIndex) {
+        batchEncoder
+                .wrapAndApplyHeader(output, 0, header)
+                .origin((short) origin)
+                .senderIncarnation(getIncarnation())
+                .firstIndex(firstIndex);
+        batchBytes = 0;
+        batchEventCount = 0;
+    }
+
+    void addToBatch(HistoryEvent event) {
+        output.putBytes(EVENTS_OFFSET + batchBytes, event.getBuffer(), event.getOffset(), event.getLength());
+        batchEncoder.lastHash(event.getRunningHash());
+        batchBytes += event.getLength();
+        batchEventCount++;
+    }
+
+    int getBatchBytes() {
+        return batchBytes;
+    }
+
+    /** Returns the number of events sent, which is 0 if the transport dropped the batch. */
+    int sendBatch(int destination) {
+        output.putInt(EVENTS_LENGTH_OFFSET, batchBytes, EventBatchEncoder.BYTE_ORDER);
+        if (batchEventCount == 0 || !sendOutput(destination, EVENTS_OFFSET + batchBytes)) {
+            return 0;
+        }
+        sentEventCounter.add(batchEventCount);
+        return batchEventCount;
+    }
+
+    void sendHeartbeat(List<Integer> nodeIds, Heartbeat heartbeat) {
+        heartbeatEncoder
+                .wrapAndApplyHeader(output, 0, header)
+                .term(heartbeat.term())
+                .sessionId(heartbeat.sessionId())
+                .sentNanos(heartbeat.sentNanos())
+                .echoSessionId(heartbeat.echoSessionId())
+                .echoSentNanos(heartbeat.echoSentNanos())
+                .echoDelayNanos(heartbeat.echoDelayNanos());
+        writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
+        writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
+        writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));
+        for (int nodeId : nodeIds) {
+            sendOutput(Address.ofShard(nodeId, shard.getShardId()), heartbeatEncoder.limit());
+        }
+    }
+
+    void sendEarlyCancels(int destination, List<PendingCancel> cancels) {
+        EarlyCancelsEncoder.CancelsEncoder group = cancelsEncoder
+                .wrapAndApplyHeader(output, 0, header)
+                .senderIncarnation(getIncarnation())
+                .cancelsCount(cancels.size());
+        for (PendingCancel cancel : cancels) {
+            group.next()
+                    .accountId(cancel.accountId())
+                    .instrumentId(cancel.instrumentId())
+                    .requestId(cancel.requestId())
+                    .targetRequestId(cancel.targetRequestId());
+        }
+        sendOutput(destination, cancelsEncoder.limit());
+    }
+
+    private int getIncarnation() {
+        return SiteMembership.getAdmittedIncarnation(
+                shard.getEngine(), shard.getNodeContext().getSite());
+    }
+
+    private boolean sendOutput(int destination, int length) {
+        boolean isSent = shard.send(destination, output, 0, length);
+        if (isSent) {
+            sentByteCounter.add(length);
+        }
+        return isSent;
+    }
+
+    private static void writeView(SiteViewEncoder encoder, SiteView view) {
+        LogProgress log = view.log();
+        encoder.incarnation(view.incarnation())
+                .predecessorCutoffIndex(view.predecessorCutoffIndex())
+                .committedIndex(log.committedIndex())
+                .committedTimestamp(log.committedTimestamp())
+                .receivedIndex(log.receivedIndex())
+                .streamId(log.streamId())
+                .limitIndex(log.limitIndex());
+        encoder.flags()
+                .clear()
+                .retired(view.retired())
+                .connected(view.connected())
+                .silent(view.silent())
+                .diverged(log.diverged());
+    }
+}

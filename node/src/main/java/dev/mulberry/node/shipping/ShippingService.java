@@ -1,0 +1,115 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.ImportResult;
+import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import java.util.concurrent.atomic.LongAdder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a shard of a three-site cluster to the other sites, by running a {@link LeaderSession} while it leads. */
+public final class ShippingService implements ShardService {
+    private final Shard shard;
+    private final SiteLinkTable statusTable;
+    private final ShippingReader reader = new ShippingReader(new MessageHandler());
+    private final ShippingSender sender;
+    private final CommandWriter commands = new CommandWriter();
+    private final LongAdder earlyCancelCounter;
+    private @Nullable LeaderSession session;
+
+    public ShippingService(Shard shard, SiteLinkTable statusTable) {
+        this.shard = shard;
+        this.statusTable = statusTable;
+        sender = new ShippingSender(shard);
+        earlyCancelCounter = shard.getNodeContext().getCounters().getCounter("shipping_early_cancels");
+    }
+
+    @Override
+    public int getSchemaId() {
+        return EventBatchDecoder.SCHEMA_ID;
+    }
+
+    @Override
+    public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
+        reader.readMessage(source, buffer, offset, length);
+    }
+
+    @Override
+    public void onLeadershipGained() {
+        session = new LeaderSession(shard, sender, statusTable, getMonotonicNanos());
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    @Override
+    public void onEvent(int origin, long index, long runningHash, Event event) {
+        if (session != null) {
+            session.onEvent(origin, event);
+        }
+    }
+
+    @Override
+    public void onImport(int origin, int sourceSite, ImportResult result) {
+        if (session != null) {
+            session.onImport(origin, result);
+        }
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        return session == null ? Loop.NO_DEADLINE : session.poll(nowNanos);
+    }
+
+    private long getMonotonicNanos() {
+        return shard.getLoopContext().getTimeSource().getMonotonicNanos();
+    }
+
+    private final class MessageHandler implements ShippingReader.Handler {
+        @Override
+        public void onHeartbeat(int source, Heartbeat heartbeat) {
+            if (session != null && isRemote(source)) {
+                session.onHeartbeat(source, heartbeat, getMonotonicNanos());
+            }
+        }
+
+        @Override
+        public void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events) {
+            if (session != null && isActiveRemote(source, batch.senderIncarnation())) {
+                session.onEventBatch(Address.getSite(source), batch, events);
+            }
+        }
+
+        @Override
+        public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {
+            if (session != null
+                    && isActiveRemote(source, senderIncarnation)
+                    && shard.getEngine()
+                            .isFillable(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
+                earlyCancelCounter.increment();
+                int length = commands.writeEarlyCancel(
+                        cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId());
+                shard.propose(commands.getBuffer(), 0, length);
+            }
+        }
+
+        private boolean isRemote(int source) {
+            return Address.getSite(source) != shard.getNodeContext().getSite();
+        }
+
+        private boolean isActiveRemote(int source, int incarnation) {
+            return isRemote(source) && !shard.getEngine().isRetired(Address.getSite(source), incarnation);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.NodeId;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader has learnt from one other site's heartbeats: which node leads there, whether the two are in contact,
+ * the round trip, and that leader's view of each site.
+ *
+ * <p>Contact requires an echo of a newer heartbeat of this leadership. A link that is cut in one direction therefore
+ * times out at both ends, and a replayed message proves nothing.
+ */
+final class SiteLink {
+    /** Longer than a failover at the other site. */
+    static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final int site;
+    private final long sessionId;
+    private @Nullable Heartbeat latest;
+    private int leaderNodeId = NodeId.NONE;
+    private long receivedNanos;
+    private long lastSentNanos;
+    private long lastEchoedNanos;
+    private long contactNanos;
+    private long roundTripNanos;
+
+    SiteLink(int site, long sessionId, long nowNanos) {
+        this.site = site;
+        this.sessionId = sessionId;
+        this.contactNanos = nowNanos;
+    }
+
+    /**
+     * Returns whether {@code heartbeat} supersedes the latest. A lower term does once the leader with the higher term is
+     * no longer heard, because terms start again at a site that was replaced or restored.
+     */
+    boolean isNewer(Heartbeat heartbeat, long nowNanos) {
+        if (latest == null) {
+            return true;
+        }
+        return isNewSession(heartbeat)
+                ? heartbeat.term() >= latest.term() || !isHeard(nowNanos)
+                : heartbeat.sentNanos() > latest.sentNanos();
+    }
+
+    boolean isNewSession(Heartbeat heartbeat) {
+        return latest == null || latest.sessionId() != heartbeat.sessionId();
+    }
+
+    void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
+        latest = heartbeat;
+        leaderNodeId = nodeId;
+        receivedNanos = nowNanos;
+        if (hasAnswered()
+                && heartbeat.echoSentNanos() > lastEchoedNanos
+                && heartbeat.echoSentNanos() <= lastSentNanos) {
+            lastEchoedNanos = heartbeat.echoSentNanos();
+            contactNanos = nowNanos;
+            recordRoundTrip(
+                    Math.clamp(nowNanos - lastEchoedNanos - heartbeat.echoDelayNanos(), 1, MAX_ROUND_TRIP_NANOS));
+        }
+    }
+
+    Heartbeat createHeartbeat(long term, List<SiteView> views, long nowNanos) {
+        lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
+        return latest == null
+                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views)
+                : new Heartbeat(
+                        term,
+                        sessionId,
+                        lastSentNanos,
+                        latest.sessionId(),
+                        latest.sentNanos(),
+                        nowNanos - receivedNanos,
+                        views);
+    }
+
+    int getSite() {
+        return site;
+    }
+
+    int getLeaderNodeId() {
+        return leaderNodeId;
+    }
+
+    /** Returns the other leader's latest view of {@code viewedSite}. */
+    SiteView getView(int viewedSite) {
+        return latest == null ? SiteView.UNKNOWN : latest.sites().get(viewedSite);
+    }
+
+    /** Returns whether the latest heartbeat was sent after this leadership began. */
+    boolean hasAnswered() {
+        return latest != null && latest.echoSessionId() == sessionId;
+    }
+
+    /** Returns whether the other leader belongs to a retired incarnation, which is neither served nor trusted. */
+    boolean isRetired(ShardEngine engine) {
+        int incarnation = latest == null
+                ? SiteMembership.getAdmittedIncarnation(engine, site)
+                : getView(site).incarnation();
+        return engine.isRetired(site, incarnation);
+    }
+
+    boolean isConnected(ShardEngine engine, long nowNanos) {
+        return roundTripNanos > 0 && !isTimedOut(nowNanos) && !isRetired(engine);
+    }
+
+    /** Returns whether contact is lost. At the start of a leadership a link is neither connected nor timed out. */
+    boolean isTimedOut(long nowNanos) {
+        return getSilenceNanos(nowNanos) >= CONTACT_TIMEOUT_NANOS;
+    }
+
+    boolean isHeard(long nowNanos) {
+        return latest != null && nowNanos - receivedNanos < CONTACT_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether the other site's copy of the log of {@code origin} is a backlog behind this site's. */
+    boolean isBehind(ShardEngine engine, int origin) {
+        return LogProgress.isBacklog(getView(origin).log().committedTimestamp(), engine.getLastTimestamp(origin));
+    }
+
+    long getSilenceNanos(long nowNanos) {
+        return nowNanos - contactNanos;
+    }
+
+    /** Returns the smoothed round trip, or 0 before the first contact. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** Queueing only adds delay, so a lower sample is adopted at once and a higher one slowly. */
+    private void recordRoundTrip(long sampleNanos) {
+        if (roundTripNanos == 0 || sampleNanos < roundTripNanos) {
+            roundTripNanos = sampleNanos;
+        } else {
+            roundTripNanos += (sampleNanos - roundTripNanos) / 8;
+        }
+    }
+}

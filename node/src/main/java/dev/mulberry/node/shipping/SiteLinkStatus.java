@@ -1,0 +1,48 @@
+package dev.mulberry.node.shipping;
+
+/**
+ * The replication between a shard's leader and one other site, for operators.
+ *
+ * @param incarnation the newest incarnation of {@code site} that has joined
+ * @param roundTripNanos the last measured round trip of the direct link, or 0
+ * @param importLagEvents events of {@code site} that are known to exist and are not yet imported here
+ * @param exportLagEvents events of the local site that {@code site} is not known to have imported
+ * @param cutoffIndex where the log of a retired incarnation was closed, or {@link #NO_CUTOFF}
+ */
+public record SiteLinkStatus(
+        int shardId,
+        int site,
+        int incarnation,
+        Condition condition,
+        Route route,
+        long roundTripNanos,
+        long importLagEvents,
+        long exportLagEvents,
+        long cutoffIndex) {
+    public static final long NO_CUTOFF = -1;
+
+    /** How events travel between the two sites. */
+    public enum Route {
+        DIRECT,
+        /** Through the third site. */
+        RELAYED,
+        NONE
+    }
+
+    /** The most severe condition that holds, in ascending order of severity. */
+    public enum Condition {
+        HEALTHY,
+        /** There is no route, or a backlog is draining. The site is given no quota and asked for none. */
+        UNREACHABLE,
+        /** The site's next event is stamped too far ahead of reference time, and its import waits. */
+        FUTURE_TIMESTAMP,
+        /** The site sends events that do not continue its log as it is held here. It must be retired. */
+        DIVERGED,
+        /** The site is retired. Its log is closed once there is a cut-off index. */
+        RETIRED,
+        /** Another site holds events of the local site that the local site lacks. The local site must be retired. */
+        LOCAL_SITE_ROLLED_BACK,
+        /** The other sites have retired the local site. */
+        LOCAL_SITE_RETIRED
+    }
+}

@@ -1,0 +1,21 @@
+package dev.mulberry.node.shipping;
+
+/**
+ * What a shard's leader knows about one site.
+ *
+ * @param incarnation the newest incarnation that has been admitted
+ * @param retired whether that incarnation has been retired
+ * @param predecessorCutoffIndex where the previous incarnation's log ends, or 0 for the first incarnation
+ * @param connected whether the leader exchanges heartbeats with the site and is able to import
+ * @param silent whether the site has been out of contact long enough to fence it
+ * @param log the leader's copy of the site's origin log
+ */
+record SiteView(
+        int incarnation,
+        boolean retired,
+        long predecessorCutoffIndex,
+        boolean connected,
+        boolean silent,
+        LogProgress log) {
+    static final SiteView UNKNOWN = new SiteView(0, false, 0, false, false, new LogProgress(0, 0, 0, 0, 0, false));
+}

@@ -1,0 +1,163 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.agrona.DirectBuffer;
+
+/**
+ * A leader's request for one origin log: from which site, from where, and how far.
+ *
+ * <p>The log comes from its origin while that link works, and otherwise through the third site. The window is counted
+ * from the last proposed event, so a receiver that imports slowly slows its sender and memory does not depend on the
+ * backlog. Like a TCP receive window it grows with the rate of consumption. Every kind of loss is repaired in one way:
+ * if the source has more and nothing arrives, the stream is restarted.
+ */
+final class Subscription {
+    private static final long STALL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A backlog queues behind other shards' on disk and on the bulk connection, where a resend would add to it. */
+    private static final long BACKLOG_STALL_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_WINDOW_GROWTH = 16;
+    private static final int QUEUE_BYTES_PER_EVENT = 64;
+
+    private final Shard shard;
+    private final SiteLinks links;
+    private final int origin;
+    private final int minWindowEvents;
+    private final ImportQueue queue;
+    private final LongAdder restartCounter;
+    private final LongAdder relayedBatchCounter;
+
+    private SiteLink source;
+    private int streamId;
+    private long windowEvents;
+    private long limitIndex;
+    private long checkedCommittedIndex;
+    private long checkedReceivedIndex;
+    private long progressNanos;
+
+    Subscription(Shard shard, SiteLinks links, int origin) {
+        this.shard = shard;
+        this.links = links;
+        this.origin = origin;
+        NodeContext node = shard.getNodeContext();
+        minWindowEvents = node.getSettings().scaleSize(16_384, 128);
+        queue = new ImportQueue(minWindowEvents * MAX_WINDOW_GROWTH * QUEUE_BYTES_PER_EVENT);
+        restartCounter = node.getCounters().getCounter("shipping_stream_restarts");
+        relayedBatchCounter = node.getCounters().getCounter("shipping_relayed_batches");
+        source = links.getLink(origin);
+        windowEvents = minWindowEvents;
+        checkedCommittedIndex = shard.getEngine().getLastIndex(origin);
+    }
+
+    ImportQueue getQueue() {
+        return queue;
+    }
+
+    void onEventBatch(int sourceSite, EventBatchDecoder header, DirectBuffer events) {
+        if (header.firstIndex() >= 1 && header.firstIndex() <= getLimitIndex()) {
+            queue.addBatch(sourceSite, header, events);
+            if (sourceSite != origin) {
+                relayedBatchCounter.increment();
+            }
+        }
+    }
+
+    /** Moves the window in steps of a quarter, so that the source reads whole blocks. Returns whether it moved. */
+    boolean advanceWindow(long proposedIndex) {
+        if (proposedIndex + windowEvents - limitIndex < windowEvents / 4) {
+            return false;
+        }
+        limitIndex = proposedIndex + windowEvents;
+        return true;
+    }
+
+    /** Chooses the source, sizes the window and restarts a stalled stream. Called every {@code intervalNanos}. */
+    void checkProgress(long nowNanos, long intervalNanos) {
+        long committedIndex = shard.getEngine().getLastIndex(origin);
+        long intervalCount = 1 + source.getRoundTripNanos() / intervalNanos;
+        windowEvents = Math.clamp(
+                3 * intervalCount * (committedIndex - checkedCommittedIndex),
+                minWindowEvents,
+                minWindowEvents * MAX_WINDOW_GROWTH);
+        checkedCommittedIndex = committedIndex;
+
+        long expectedIndex = Math.min(getLimitIndex(), getSourceProgress().committedIndex());
+        if (queue.getReceivedIndex() != checkedReceivedIndex || queue.getReceivedIndex() >= expectedIndex) {
+            checkedReceivedIndex = queue.getReceivedIndex();
+            progressNanos = nowNanos;
+        }
+        SiteLink bestSource = chooseSource(nowNanos);
+        if (bestSource.getSite() != source.getSite()
+                || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
+            source = bestSource;
+            restartStream(nowNanos);
+        }
+    }
+
+    /** Restarts a stream from {@code site}, which lost whatever was in flight while that site was not heard. */
+    void onSiteHeardAgain(int site, long nowNanos) {
+        if (site == source.getSite()) {
+            restartStream(nowNanos);
+        }
+    }
+
+    /** Returns the source's copy of the log, as of its latest heartbeat. */
+    LogProgress getSourceProgress() {
+        return source.getView(origin).log();
+    }
+
+    boolean isDiverged() {
+        return queue.isDiverged()
+                && source.getSite() == origin
+                && getSourceProgress().committedIndex() > queue.getReceivedIndex();
+    }
+
+    /** Returns the progress to report to {@code receiverSite}. */
+    LogProgress createProgress(int receiverSite) {
+        ShardEngine engine = shard.getEngine();
+        return new LogProgress(
+                engine.getLastIndex(origin),
+                engine.getLastTimestamp(origin),
+                Math.max(queue.getReceivedIndex(), engine.getLastIndex(origin)),
+                streamId,
+                receiverSite == source.getSite() ? getLimitIndex() : 0,
+                isDiverged());
+    }
+
+    /** A site requests its own log only as a replacement, and then only what its predecessors wrote. */
+    private long getLimitIndex() {
+        if (origin != shard.getNodeContext().getSite()) {
+            return limitIndex;
+        }
+        long cutoffIndex = source.getView(origin).predecessorCutoffIndex();
+        return shard.getEngine().getLastIndex(origin) < cutoffIndex ? Math.min(limitIndex, cutoffIndex) : 0;
+    }
+
+    private SiteLink chooseSource(long nowNanos) {
+        ShardEngine engine = shard.getEngine();
+        SiteLink direct = links.getLink(origin);
+        SiteLink relay = links.getThirdSiteLink(direct.getSite());
+        boolean isDirectUnusable = direct.isTimedOut(nowNanos) || direct.isRetired(engine);
+        return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;
+    }
+
+    private long getStallTimeoutNanos() {
+        boolean isBehind = LogProgress.isBacklog(
+                shard.getEngine().getLastTimestamp(origin), getSourceProgress().committedTimestamp());
+        return 2 * source.getRoundTripNanos()
+                + (isBehind && !queue.hasGap() ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS);
+    }
+
+    private void restartStream(long nowNanos) {
+        queue.discardBatchesAfterGap();
+        streamId++;
+        progressNanos = nowNanos;
+        restartCounter.increment();
+    }
+}

@@ -1,0 +1,66 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.shipping.codec" id="6"
+                   version="1" byteOrder="littleEndian" description="Replication of one shard between sites">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="Bytes">
+      <type name="length" primitiveType="uint32" maxValue="1048576"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <set name="SiteFlags" encodingType="uint8">
+      <choice name="retired">0</choice>
+      <choice name="connected">1</choice>
+      <choice name="silent">2</choice>
+      <choice name="diverged">3</choice>
+    </set>
+    <composite name="SiteView" description="The records SiteView and LogProgress describe the fields">
+      <type name="incarnation" primitiveType="int32"/>
+      <type name="streamId" primitiveType="int32"/>
+      <type name="predecessorCutoffIndex" primitiveType="int64"/>
+      <type name="committedIndex" primitiveType="int64"/>
+      <type name="committedTimestamp" primitiveType="int64"/>
+      <type name="receivedIndex" primitiveType="int64"/>
+      <type name="limitIndex" primitiveType="int64"/>
+      <ref name="flags" type="SiteFlags"/>
+    </composite>
+  </types>
+
+  <sbe:message name="Heartbeat" id="1" description="Between leaders; the record Heartbeat describes the fields">
+    <field name="term" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="sentNanos" id="3" type="int64"/>
+    <field name="echoSessionId" id="4" type="int64"/>
+    <field name="echoSentNanos" id="5" type="int64"/>
+    <field name="echoDelayNanos" id="6" type="int64"/>
+    <field name="siteA" id="7" type="SiteView"/>
+    <field name="siteB" id="8" type="SiteView"/>
+    <field name="siteC" id="9" type="SiteView"/>
+  </sbe:message>
+
+  <sbe:message name="EventBatch" id="2" description="Consecutive committed events of any origin log">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="senderIncarnation" id="2" type="uint16"/>
+    <field name="firstIndex" id="3" type="int64"/>
+    <field name="lastHash" id="4" type="int64" description="The running hash after the last event"/>
+    <data name="events" id="5" type="Bytes"/>
+  </sbe:message>
+
+  <sbe:message name="EarlyCancels" id="3" description="Committed cancels that the receiver's backlog still holds">
+    <field name="senderIncarnation" id="1" type="uint16"/>
+    <group name="cancels" id="2">
+      <field name="accountId" id="3" type="int32"/>
+      <field name="instrumentId" id="4" type="int32"/>
+      <field name="requestId" id="5" type="int64"/>
+      <field name="targetRequestId" id="6" type="int64"/>
+    </group>
+  </sbe:message>
+</sbe:messageSchema>
