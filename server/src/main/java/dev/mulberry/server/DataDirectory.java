@@ -1,0 +1,76 @@
+package dev.mulberry.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.ConfigurationException;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.tls.CertificateAuthority;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * Exclusive use of a node's data directory.
+ *
+ * <p>The restart rule makes an old or empty disk safe, but not the disk of another site or cluster, whose log could win
+ * an election. So the directory records whose it is, and a node refuses any other.
+ */
+final class DataDirectory implements Closeable {
+    private final FileChannel lockChannel;
+
+    private DataDirectory(FileChannel lockChannel) {
+        this.lockChannel = lockChannel;
+    }
+
+    /** Creates the directory if it is missing. The operating system releases the lock when the process ends. */
+    static DataDirectory lockDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
+        Path directory = Files.createDirectories(node.dataDirectory());
+        FileChannel lockChannel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new ConfigurationException("data directory " + directory + " is in use by another process");
+            }
+            verifyIdentity(directory, formatIdentity(cluster, node));
+        } catch (IOException | RuntimeException e) {
+            lockChannel.close();
+            throw e;
+        }
+        return new DataDirectory(lockChannel);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private static String formatIdentity(ClusterConfiguration cluster, NodeConfiguration node) {
+        return "version=1 node=" + node.getName() + " sites="
+                + cluster.topology().getSiteCount() + " shards="
+                + cluster.topology().getShardCount() + " "
+                + CertificateAuthority.readCertificate(cluster.getAuthorityCertificateFile())
+                        .getSubjectX500Principal()
+                        .getName();
+    }
+
+    private static void verifyIdentity(Path directory, String expected) throws IOException {
+        Path file = directory.resolve("identity");
+        if (!Files.exists(file)) {
+            Path temporaryFile = directory.resolve("identity.new");
+            Files.writeString(temporaryFile, expected + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+        String actual = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+        if (!actual.equals(expected)) {
+            throw new ConfigurationException(
+                    file + " says that the directory belongs to '" + actual + "', but this is '" + expected + "'");
+        }
+    }
+}

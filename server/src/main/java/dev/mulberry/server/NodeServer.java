@@ -1,0 +1,102 @@
+package dev.mulberry.server;
+
+import dev.mulberry.clock.NtpSamples;
+import dev.mulberry.node.Node;
+import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.NodeRuntime;
+import dev.mulberry.node.runtime.Counters;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.server.loop.LogWriter;
+import dev.mulberry.server.loop.LoopCounts;
+import dev.mulberry.server.loop.LoopGroup;
+import dev.mulberry.server.network.ClientListener;
+import dev.mulberry.server.network.PeerNetwork;
+import dev.mulberry.server.network.Sockets;
+import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.storage.FileSystem;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** One {@link Node} with its threads and sockets. */
+public final class NodeServer {
+    private final ServerEnvironment environment;
+    private final NodeTls tls;
+    private final LoopGroup loops;
+    private final Node node;
+    private final LogWriter logWriter;
+    private final PeerNetwork peers;
+    private final ClientListener clients;
+
+    /** Recovers the node from {@code fileSystem}, which blocks. Nothing runs until {@link #startThreads}. */
+    public NodeServer(NodeConfig config, FileSystem fileSystem, NodeTls tls, ServerEnvironment environment)
+            throws IOException {
+        this.environment = environment;
+        this.tls = tls;
+        loops = new LoopGroup(
+                config.nodeId(),
+                new LoopCounts(
+                        config.settings().shardLoopCount(), config.settings().gatewayLoopCount()),
+                environment.timeSource(),
+                Sockets.createIoHandlerFactory(),
+                environment.failureHandler());
+        node = new Node(config, fileSystem, new ThreadRuntime());
+        Counters counters = node.getContext().getCounters();
+        logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());
+        peers = new PeerNetwork(loops, environment.handshakes(), tls, environment.peerDirectory(), counters);
+        clients = new ClientListener(loops, counters);
+    }
+
+    public void startThreads() {
+        logWriter.startThread();
+        loops.startThreads(node::getLoop);
+    }
+
+    /** Returns the bound address. */
+    public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {
+        return peers.listen(address);
+    }
+
+    /** Returns the bound address. */
+    public InetSocketAddress listenForClients(InetSocketAddress address) throws IOException {
+        return clients.listen(environment.handshakes(), address, tls.clientListenerContext());
+    }
+
+    /** Stops as a crash would, with no final write. The listeners close with the environment's handshake threads. */
+    public void stopThreads() throws IOException, InterruptedException {
+        logWriter.stopThread();
+        loops.stopThreads();
+        node.getWriteAheadLog().close();
+    }
+
+    public Node getNode() {
+        return node;
+    }
+
+    public LoopGroup getLoops() {
+        return loops;
+    }
+
+    public LogWriter getLogWriter() {
+        return logWriter;
+    }
+
+    public NodeTls getTls() {
+        return tls;
+    }
+
+    public int getClientConnectionCount() {
+        return clients.getConnectionCount();
+    }
+
+    private final class ThreadRuntime implements NodeRuntime {
+        @Override
+        public LoopContext getLoopContext(int address) {
+            return loops.getThread(address);
+        }
+
+        @Override
+        public NtpSamples getNtpSamples() {
+            return environment.ntpSamples();
+        }
+    }
+}

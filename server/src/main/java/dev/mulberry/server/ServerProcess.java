@@ -1,0 +1,147 @@
+package dev.mulberry.server;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.node.Node;
+import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.ConfigurationException;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.monitoring.MonitoringServer;
+import dev.mulberry.server.monitoring.NodeMetrics;
+import dev.mulberry.server.monitoring.Readiness;
+import dev.mulberry.server.network.HandshakeGroup;
+import dev.mulberry.server.ntp.NtpClient;
+import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.file.LocalFileSystem;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a node process: start, periodic checks and exit.
+ *
+ * <p>There is no orderly write at exit, so every start takes the path of crash recovery. On SIGTERM the node only hands
+ * over its leaderships first.
+ */
+public final class ServerProcess {
+    /** The exit status after a failed write or a broken invariant. A restart recovers from the peers. */
+    public static final int FAILURE_EXIT_STATUS = 70;
+
+    /** The exit status for a configuration that no restart can fix. */
+    public static final int CONFIGURATION_EXIT_STATUS = 78;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ClusterConfiguration cluster;
+    private final NodeConfiguration configuration;
+    private final ClusterFileWatcher watcher;
+    private volatile Readiness readiness = Readiness.notReady("reading the data directory");
+
+    public ServerProcess(Path clusterFile, String nodeName) {
+        cluster = ClusterConfiguration.read(clusterFile);
+        configuration = cluster.getNode(nodeName);
+        watcher = new ClusterFileWatcher(cluster, configuration.nodeId());
+    }
+
+    /** Takes the cluster file and the node name. {@code mulberry node} starts it with the node's JVM options. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        exitOnUncaughtException();
+        new ServerProcess(Path.of(arguments[0]), arguments[1]).runNode(new SystemTimeSource());
+    }
+
+    /** Makes an exception on any thread end the process, so that a node never runs with a thread missing. */
+    public static void exitOnUncaughtException() {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> exitOnFailure(failure));
+    }
+
+    /** Prepares the empty data directory of a node of a new cluster or a replacement site. */
+    public void bootstrapNode() throws IOException {
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
+            Node.bootstrap(
+                    new LocalFileSystem(configuration.dataDirectory()),
+                    configuration.nodeId(),
+                    cluster.topology(),
+                    configuration.resources().getNodeSettings());
+        }
+    }
+
+    /** Runs the node until the process ends. */
+    public void runNode(TimeSource timeSource) throws IOException, InterruptedException {
+        LOGGER.info("starting node {} with {}", configuration.getName(), configuration.resources());
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration);
+                MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
+                NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
+                HandshakeGroup handshakes =
+                        new HandshakeGroup(configuration.resources().getHandshakeThreadCount())) {
+            FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
+            NodeServer server = startServer(
+                    fileSystem,
+                    new ServerEnvironment(
+                            timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
+            monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(server.getNode()), "shutdown"));
+            while (true) {
+                checkNode(server.getNode(), fileSystem);
+                Thread.sleep(CHECK_INTERVAL);
+            }
+        }
+    }
+
+    private NodeServer startServer(FileSystem fileSystem, ServerEnvironment environment) throws IOException {
+        NodeConfig config = new NodeConfig(
+                configuration.nodeId(),
+                cluster.topology(),
+                configuration.resources().getNodeSettings(),
+                new SecretHash(cluster.readOperatorHash()));
+        NodeServer server = new NodeServer(config, fileSystem, NodeTls.read(cluster, configuration), environment);
+        String bindHost = configuration.addresses().bindHost();
+        server.listenForPeers(
+                new InetSocketAddress(bindHost, configuration.addresses().peerPort()));
+        server.listenForClients(
+                new InetSocketAddress(bindHost, configuration.addresses().clientPort()));
+        server.startThreads();
+        return server;
+    }
+
+    private void checkNode(Node node, FileSystem fileSystem) throws IOException {
+        DiskSpaceMonitor.checkSpace(fileSystem, node.getContext());
+        if (watcher.reloadFile()) {
+            node.getContext().setTopology(watcher.getTopology());
+        }
+        Readiness current = Readiness.evaluateNode(node);
+        if (current.ready() != readiness.ready()) {
+            LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());
+        }
+        readiness = current;
+    }
+
+    private static void handOverLeaderships(Node node) {
+        LOGGER.info("handing over leaderships before exit");
+        node.getContext().setDraining(true);
+        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        while (node.getReplicaStatuses().getStatuses().stream().anyMatch(ReplicaStatus::leader)
+                && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+        }
+    }
+
+    private static void exitOnFailure(Throwable failure) {
+        boolean misconfigured = failure instanceof ConfigurationException;
+        try {
+            LOGGER.atError()
+                    .setCause(misconfigured ? null : failure)
+                    .log("stopping the node: {}", failure.getMessage());
+        } finally {
+            Runtime.getRuntime().halt(misconfigured ? CONFIGURATION_EXIT_STATUS : FAILURE_EXIT_STATUS);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.mulberry.server.config;
+
+import static dev.mulberry.server.config.NodeResources.MAX_LOOP_COUNT;
+
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Defines the keys, defaults and limits of the cluster file. docs/configuration.md describes them. */
+final class ConfigurationReader {
+    private static final int MAX_PORT = 65_535;
+    private static final int NTP_PORT = 123;
+
+    private ConfigurationReader() {}
+
+    static ClusterConfiguration readCluster(Path file) {
+        Section root = parseFile(file);
+        Section cluster = root.getSection("cluster");
+        Section defaults = root.getSection("defaults");
+        Section nodeTables = root.getSection("nodes");
+        root.rejectUnknownKeys();
+
+        List<NodeConfiguration> nodes = new ArrayList<>();
+        for (String name : nodeTables.getKeys()) {
+            int nodeId = nodeTables.convertValue(name, () -> NodeId.parseName(name));
+            nodes.add(readNode(file, nodeId, nodeTables.getSection(name).withDefaults(defaults)));
+        }
+        if (nodes.isEmpty()) {
+            throw root.createError("nodes", "is required: add a table such as [nodes.a1] for each node");
+        }
+        nodes.sort(Comparator.comparingInt(NodeConfiguration::nodeId));
+        defaults.rejectUnknownKeys();
+        rejectSharedResources(nodeTables, nodes);
+
+        Topology topology = readTopology(cluster, nodes);
+        List<InetSocketAddress> ntpServers = cluster.getStrings("ntp_servers").stream()
+                .map(text -> cluster.convertValue("ntp_servers", () -> parseAddress(text, NTP_PORT)))
+                .toList();
+        cluster.rejectUnknownKeys();
+        return new ClusterConfiguration(file, topology, ntpServers, List.copyOf(nodes));
+    }
+
+    private static Section parseFile(Path file) {
+        // Some editors write a byte order mark, which the parser rejects.
+        TomlParseResult result = Toml.parse(ClusterConfiguration.readText(file).replaceFirst("^\\uFEFF", ""));
+        if (result.hasErrors()) {
+            TomlParseError error = result.errors().getFirst();
+            throw new ConfigurationException(
+                    file + ":" + error.position().line() + ": invalid TOML: " + error.getMessage());
+        }
+        return new Section(file.toString(), result);
+    }
+
+    private static Topology readTopology(Section cluster, List<NodeConfiguration> nodes) {
+        int shardCount = cluster.getInt("shard_count", Topology.MAX_SHARD_COUNT, 1, Topology.MAX_SHARD_COUNT);
+        int replicaCount = cluster.getInt("replica_count", 3, 1, 5);
+        int siteCount = nodes.getLast().getSite() == 0 ? 1 : NodeId.MAX_SITE_COUNT;
+        List<Integer> nodeIds = nodes.stream().map(NodeConfiguration::nodeId).toList();
+        Topology topology =
+                cluster.convertValue("replica_count", () -> new Topology(siteCount, shardCount, replicaCount, nodeIds));
+        for (int site = 0; site < siteCount; site++) {
+            int nodeCount = topology.getNodeIds(site).size();
+            if (nodeCount < replicaCount) {
+                throw cluster.createError(
+                        "replica_count",
+                        "is " + replicaCount + ", but site " + NodeId.formatSiteName(site) + " has " + nodeCount
+                                + " nodes. A cluster is site a alone or sites a, b and c, each with at least "
+                                + replicaCount + " nodes");
+            }
+        }
+        return topology;
+    }
+
+    private static NodeConfiguration readNode(Path file, int nodeId, Section section) {
+        String directory = section.getString("data_directory", "/var/lib/mulberry/{name}")
+                .replace("{name}", NodeId.formatName(nodeId));
+        Path dataDirectory = section.convertValue(
+                "data_directory", () -> file.resolveSibling(directory).normalize());
+        NodeConfiguration node =
+                new NodeConfiguration(nodeId, readAddresses(section), dataDirectory, readResources(section));
+        section.rejectUnknownKeys();
+        return node;
+    }
+
+    private static NodeAddresses readAddresses(Section section) {
+        String host = readHost(section, "host", section.getRequiredString("host"));
+        int peerPort = section.getInt("peer_port", 7401, 1, MAX_PORT);
+        Section overrides = section.getSection("peer_address_from");
+        Map<Integer, InetSocketAddress> peerAddressesBySite = new HashMap<>();
+        for (String siteName : overrides.getKeys()) {
+            String address = overrides.getRequiredString(siteName);
+            peerAddressesBySite.put(
+                    overrides.convertValue(siteName, () -> NodeId.parseSiteName(siteName)),
+                    overrides.convertValue(siteName, () -> parseAddress(address, peerPort)));
+        }
+        return new NodeAddresses(
+                host,
+                readHost(section, "bind_host", host),
+                section.getInt("client_port", 7400, 1, MAX_PORT),
+                peerPort,
+                readHost(section, "metrics_host", "127.0.0.1"),
+                section.getInt("metrics_port", 7402, 1, MAX_PORT),
+                Map.copyOf(peerAddressesBySite));
+    }
+
+    private static NodeResources readResources(Section section) {
+        int coreCount = section.getInt("cores", Runtime.getRuntime().availableProcessors(), 1, 1024);
+        return new NodeResources(
+                coreCount,
+                section.getInt("shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), 1, MAX_LOOP_COUNT),
+                section.getInt("gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), 1, MAX_LOOP_COUNT),
+                section.getInt("heap_mib", 3072, 256, 1 << 20),
+                section.getInt("log_mib", 1024, 64, 1 << 20),
+                Duration.ofSeconds(section.getInt("max_warm_up_seconds", coreCount == 1 ? 0 : 30, 0, 600)),
+                section.getStrings("jvm_options"));
+    }
+
+    private static String readHost(Section section, String key, String defaultHost) {
+        String host = section.getString(key, defaultHost).toLowerCase(Locale.ROOT);
+        try {
+            var _ = new URI("tcp", host, "/", null);
+        } catch (URISyntaxException _) {
+            throw section.createError(key, "must be a host name or IP address without a port, not '" + host + "'");
+        }
+        return host;
+    }
+
+    private static InetSocketAddress parseAddress(String text, int defaultPort) {
+        URI uri = URI.create("tcp://" + text);
+        if (uri.getHost() == null || !text.equals(uri.getAuthority())) {
+            throw new IllegalArgumentException("'" + text + "' must have the form host or host:port");
+        }
+        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort() < 0 ? defaultPort : uri.getPort());
+    }
+
+    private static void rejectSharedResources(Section nodeTables, List<NodeConfiguration> nodes) {
+        Map<String, String> nodeNamesByResource = new HashMap<>();
+        for (NodeConfiguration node : nodes) {
+            NodeAddresses addresses = node.addresses();
+            for (String resource : List.of(
+                    "port " + addresses.clientPort(),
+                    "port " + addresses.peerPort(),
+                    "port " + addresses.metricsPort(),
+                    "data_directory " + node.dataDirectory())) {
+                String qualifiedResource = resource + " on host " + addresses.host();
+                String otherName = nodeNamesByResource.put(qualifiedResource, node.getName());
+                if (otherName != null) {
+                    throw nodeTables.createError(
+                            node.getName(), "uses " + qualifiedResource + ", which " + otherName + " already uses");
+                }
+            }
+        }
+    }
+}

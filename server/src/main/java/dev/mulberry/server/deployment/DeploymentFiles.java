@@ -1,0 +1,67 @@
+package dev.mulberry.server.deployment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.tls.ClusterCredentials;
+import dev.mulberry.server.tls.PrivateFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Turns a cluster file into the operator's directory, which holds the authority's key and the operator's secret, and a
+ * subdirectory for each node, which holds no secret but that node's own key.
+ */
+public final class DeploymentFiles {
+    private static final String UNIT_FILE_NAME = "mulberry.service";
+
+    private DeploymentFiles() {}
+
+    /** Creates or updates {@code outputDirectory}, keeping its credentials. Returns the configuration found there. */
+    public static ClusterConfiguration writeFiles(Path clusterFile, Path outputDirectory) throws IOException {
+        ClusterConfiguration requested = ClusterConfiguration.read(clusterFile);
+        Path file = Files.createDirectories(outputDirectory).resolve(ClusterConfiguration.FILE_NAME);
+        if (Files.exists(file)) {
+            requested.requireSameShape(ClusterConfiguration.read(file).topology());
+        }
+        ClusterConfiguration cluster = ClusterConfiguration.read(Files.copy(clusterFile, file, REPLACE_EXISTING));
+        ClusterCredentials.createMissingFiles(cluster);
+        for (NodeConfiguration node : cluster.nodes()) {
+            writeNodeDirectory(cluster, node);
+        }
+        return cluster;
+    }
+
+    public static Path getNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) {
+        return cluster.file().resolveSibling("nodes").resolve(node.getName());
+    }
+
+    private static void writeNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
+        Path directory = Files.createDirectories(getNodeDirectory(cluster, node));
+        for (Path file : List.of(
+                cluster.file(),
+                cluster.getAuthorityCertificateFile(),
+                cluster.getOperatorHashFile(),
+                cluster.getCertificateFile(node))) {
+            Files.copy(file, directory.resolve(file.getFileName()), REPLACE_EXISTING);
+        }
+        Path keyFile = directory.resolve(cluster.getKeyFile(node).getFileName());
+        Files.deleteIfExists(keyFile);
+        PrivateFiles.createFile(keyFile, Files.readString(cluster.getKeyFile(node)));
+        Files.writeString(directory.resolve(UNIT_FILE_NAME), formatUnit(node));
+    }
+
+    private static String formatUnit(NodeConfiguration node) throws IOException {
+        try (InputStream template = Objects.requireNonNull(DeploymentFiles.class.getResourceAsStream(UNIT_FILE_NAME))) {
+            return new String(template.readAllBytes(), UTF_8)
+                    .replace("{name}", node.getName())
+                    .replace("{data_directory}", node.dataDirectory().toString());
+        }
+    }
+}

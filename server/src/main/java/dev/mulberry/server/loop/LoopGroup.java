@@ -1,0 +1,77 @@
+package dev.mulberry.server.loop;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopRole;
+import io.netty.channel.IoHandlerFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** The loop threads of one node. Thread-safe. */
+public final class LoopGroup {
+    private final int nodeId;
+    private final LoopCounts loopCounts;
+    private final FailureHandler failureHandler;
+    private final List<LoopThread> threads;
+
+    public LoopGroup(
+            int nodeId,
+            LoopCounts loopCounts,
+            TimeSource timeSource,
+            IoHandlerFactory ioHandlerFactory,
+            FailureHandler failureHandler) {
+        this.nodeId = nodeId;
+        this.loopCounts = loopCounts;
+        this.failureHandler = failureHandler;
+        this.threads = Arrays.stream(loopCounts.getLoopAddresses(nodeId))
+                .mapToObj(address -> new LoopThread(address, this, timeSource, ioHandlerFactory))
+                .toList();
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public LoopCounts getLoopCounts() {
+        return loopCounts;
+    }
+
+    /** Returns the threads, ordered by role and number. */
+    public List<LoopThread> getThreads() {
+        return threads;
+    }
+
+    /** Returns the thread that a message to {@code address} reaches. */
+    public LoopThread getThread(int address) {
+        return threads.get(getThreadIndex(address));
+    }
+
+    public void startThreads(IntFunction<Loop> loopsByAddress) {
+        threads.forEach(thread -> thread.startThread(loopsByAddress.apply(thread.getAddress())));
+    }
+
+    /** Stops the threads and closes their connections. Call once. */
+    public void stopThreads() throws InterruptedException {
+        for (LoopThread thread : threads) {
+            thread.stopThread();
+        }
+    }
+
+    int getThreadIndex(int address) {
+        return getFirstIndex(Address.getRole(address)) + loopCounts.getLoopNumber(address);
+    }
+
+    int getFirstIndex(LoopRole role) {
+        return switch (role) {
+            case SHARD -> 0;
+            case GATEWAY -> loopCounts.shardLoopCount();
+            case CONTROL -> loopCounts.shardLoopCount() + loopCounts.gatewayLoopCount();
+        };
+    }
+
+    void reportFailure(Throwable failure) {
+        failureHandler.onFailure(failure);
+    }
+}

@@ -1,0 +1,268 @@
+package dev.mulberry.server.loop;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.Transport;
+import dev.mulberry.storage.BackgroundExecutor;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of one {@link Loop}, which also owns that loop's sockets.
+ *
+ * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
+ * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
+ * Batches therefore grow with load, with no timer and no spinning.
+ *
+ * <p>Only {@link #wake}, {@link #execute} and {@link #takeIterationMicros} may be called from other threads.
+ */
+public final class LoopThread implements LoopContext, Transport {
+    /** The argument with which Netty does not block. */
+    private static final long NO_WAIT = -1;
+
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int address;
+    private final LoopGroup group;
+    private final TimeSource timeSource;
+    private final Thread thread;
+    private final ManualIoEventLoop eventLoop;
+    private final Inbox inbox = new Inbox(this::deliverMessage);
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final BackgroundQueue backgroundQueue;
+    private final BackgroundQueue snapshotQueue;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Queue<PendingOutput> peerOutputs = new ArrayDeque<>();
+    private final Queue<PendingOutput> clientOutputs = new ArrayDeque<>();
+    private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
+    private @Nullable Loop loop;
+    private Transport remoteTransport = (_, _, _, _, _) -> false;
+
+    /** One bit for each loop of the group that was sent to in this iteration. */
+    private long loopsToWake;
+
+    /** When this iteration received its first input, or 0 while the thread waits. */
+    private long busySinceNanos;
+
+    private volatile boolean wakeRequested;
+    private volatile boolean running = true;
+
+    LoopThread(int address, LoopGroup group, TimeSource timeSource, IoHandlerFactory ioHandlerFactory) {
+        this.address = address;
+        this.group = group;
+        this.timeSource = timeSource;
+        String name = Address.formatAddress(address);
+        thread = new FastThreadLocalThread(this::runLoop, name);
+        eventLoop = new ManualIoEventLoop(thread, ioHandlerFactory) {
+            // Netty asks again after it has announced that it blocks, so no wake-up is lost.
+            @Override
+            protected boolean canBlock() {
+                return !wakeRequested;
+            }
+        };
+        backgroundQueue = new BackgroundQueue(name + "-io", this::execute, this::stopOnFailure);
+        snapshotQueue = new BackgroundQueue(name + "-snapshot", this::execute, this::stopOnFailure);
+    }
+
+    @Override
+    public int getAddress() {
+        return address;
+    }
+
+    @Override
+    public TimeSource getTimeSource() {
+        return timeSource;
+    }
+
+    @Override
+    public Transport getTransport() {
+        return this;
+    }
+
+    @Override
+    public BackgroundExecutor getBackgroundExecutor() {
+        return backgroundQueue;
+    }
+
+    @Override
+    public BackgroundExecutor getSnapshotExecutor() {
+        return snapshotQueue;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public Loop getLoop() {
+        return Objects.requireNonNull(loop, "the loop has not been started");
+    }
+
+    /** Sets the transport to other nodes. Call before the thread starts. */
+    public void setRemoteTransport(Transport remoteTransport) {
+        this.remoteTransport = remoteTransport;
+    }
+
+    /** Returns the busy time of the iterations since the previous call. */
+    public Histogram takeIterationMicros() {
+        return iterationMicros.getIntervalHistogram();
+    }
+
+    @Override
+    public void wake() {
+        wakeRequested = true;
+        eventLoop.wakeup();
+    }
+
+    /** Runs {@code task} on this thread before the next poll. Callers bound their outstanding tasks. */
+    public void execute(Runnable task) {
+        tasks.add(task);
+        wake();
+    }
+
+    @Override
+    public boolean send(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        if (length <= 0 || length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("message length " + length + " is outside 1.." + MAX_MESSAGE_BYTES);
+        }
+        return Address.getNodeId(destination) == Address.getNodeId(address)
+                ? sendLocally(source, destination, buffer, offset, length)
+                : remoteTransport.send(source, destination, buffer, offset, length);
+    }
+
+    /** Takes a message from a peer. One for other loops, which a sender may not know of yet, is passed on to them. */
+    public void receiveMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        if (Address.getIndex(destination) != Address.ALL && group.getThread(destination).address == address) {
+            deliverMessage(source, destination, buffer, offset, length);
+        } else {
+            sendLocally(source, destination, buffer, offset, length);
+        }
+    }
+
+    /** Marks the start of input from a socket. Returns false if the loop has stopped and must receive nothing. */
+    public boolean beginInput() {
+        if (busySinceNanos == 0) {
+            busySinceNanos = timeSource.getMonotonicNanos();
+        }
+        return running;
+    }
+
+    public void schedulePeerFlush(PendingOutput output) {
+        peerOutputs.add(output);
+    }
+
+    public void scheduleClientFlush(PendingOutput output) {
+        clientOutputs.add(output);
+    }
+
+    /** Stops the loop without sending what it has produced. Netty would only log an exception from a handler. */
+    public void stopOnFailure(Throwable failure) {
+        running = false;
+        group.reportFailure(failure);
+    }
+
+    void startThread(Loop newLoop) {
+        loop = newLoop;
+        thread.start();
+    }
+
+    void stopThread() throws InterruptedException {
+        running = false;
+        wake();
+        if (loop == null) {
+            // Only the thread itself can release its epoll instance.
+            thread.start();
+        }
+        thread.join();
+        backgroundQueue.close();
+        snapshotQueue.close();
+    }
+
+    private boolean sendLocally(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        boolean toAll = Address.getIndex(destination) == Address.ALL;
+        int firstIndex = toAll ? group.getFirstIndex(Address.getRole(destination)) : group.getThreadIndex(destination);
+        int endIndex = firstIndex + (toAll ? group.getLoopCounts().getCount(Address.getRole(destination)) : 1);
+        boolean accepted = true;
+        for (int index = firstIndex; index < endIndex; index++) {
+            accepted &= group.getThreads().get(index).inbox.offerMessage(source, destination, buffer, offset, length);
+            loopsToWake |= 1L << index;
+        }
+        return accepted;
+    }
+
+    private void deliverMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        getLoop().onMessage(source, destination, buffer, offset, length);
+    }
+
+    private void runLoop() {
+        try {
+            long waitNanos = NO_WAIT;
+            while (running) {
+                waitNanos = runIteration(waitNanos);
+            }
+        } catch (Throwable failure) {
+            stopOnFailure(failure);
+        }
+        var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
+    }
+
+    /** Returns how long the next iteration may wait. */
+    private long runIteration(long waitNanos) {
+        eventLoop.run(waitNanos);
+        wakeRequested = false;
+        if (!beginInput()) {
+            return NO_WAIT;
+        }
+        inbox.deliverBatch();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+        }
+        long deadlineNanos = getLoop().poll();
+        flushOutputs();
+
+        long nowNanos = timeSource.getMonotonicNanos();
+        iterationMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - busySinceNanos));
+        busySinceNanos = 0;
+        return deadlineNanos <= nowNanos || !inbox.isEmpty()
+                ? NO_WAIT
+                : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
+    }
+
+    /** Clients come last: a write to a loop advances many requests, and a write to a client only one. */
+    private void flushOutputs() {
+        for (; loopsToWake != 0; loopsToWake &= loopsToWake - 1) {
+            group.getThreads().get(Long.numberOfTrailingZeros(loopsToWake)).wake();
+        }
+        flushOutputs(peerOutputs);
+        flushOutputs(clientOutputs);
+    }
+
+    private static void flushOutputs(Queue<PendingOutput> outputs) {
+        for (PendingOutput output = outputs.poll(); output != null; output = outputs.poll()) {
+            output.flushOutput();
+        }
+    }
+}

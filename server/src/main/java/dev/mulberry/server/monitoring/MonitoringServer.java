@@ -1,0 +1,61 @@
+package dev.mulberry.server.monitoring;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.mulberry.server.config.NodeAddresses;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP. It can change nothing. */
+public final class MonitoringServer implements AutoCloseable {
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final HttpServer server;
+
+    public MonitoringServer(NodeAddresses addresses, Supplier<Readiness> readinessSource) throws IOException {
+        // The JDK's server takes its limits only as system properties.
+        System.setProperty("jdk.httpserver.maxConnections", "64");
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+        try {
+            server = HttpServer.create(addresses.getMetricsAddress(), 0);
+        } catch (IOException e) {
+            throw new IOException("cannot listen on " + addresses.getMetricsAddress() + ": " + e.getMessage(), e);
+        }
+        JvmMetrics.builder().register(registry);
+        server.createContext("/metrics", new MetricsHandler(registry));
+        server.createContext("/health/live", exchange -> sendText(exchange, HTTP_OK, "live"));
+        server.createContext(Readiness.PATH, exchange -> {
+            Readiness readiness = readinessSource.get();
+            sendText(exchange, readiness.ready() ? HTTP_OK : HTTP_UNAVAILABLE, readiness.description());
+        });
+        server.setExecutor(Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("monitoring").factory()));
+        server.start();
+    }
+
+    public void registerMetrics(MultiCollector collector) {
+        registry.register(collector);
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        try (exchange) {
+            byte[] body = (text + "\n").getBytes(UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

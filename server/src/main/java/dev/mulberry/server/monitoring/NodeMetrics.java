@@ -1,0 +1,123 @@
+package dev.mulberry.server.monitoring;
+
+import dev.mulberry.clock.ClockStatus;
+import dev.mulberry.node.Node;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.server.NodeServer;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Reads a node's counters and published status at each scrape. No loop does any work for it. */
+public final class NodeMetrics implements MultiCollector {
+    private static final String PREFIX = "mulberry_";
+
+    private final NodeServer server;
+    private final Node node;
+    private final Path dataDirectory;
+    private final List<DurationMetric> loopIterations;
+    private final List<DurationMetric> logCommits;
+
+    public NodeMetrics(NodeServer server, Path dataDirectory) {
+        this.server = server;
+        this.node = server.getNode();
+        this.dataDirectory = dataDirectory;
+        loopIterations = server.getLoops().getThreads().stream()
+                .map(thread -> new DurationMetric(
+                        Labels.of("loop", Address.formatAddress(thread.getAddress())), thread::takeIterationMicros))
+                .toList();
+        logCommits = List.of(new DurationMetric(Labels.EMPTY, server.getLogWriter()::takeCommitMicros));
+    }
+
+    @Override
+    public MetricSnapshots collect() {
+        List<MetricSnapshot> metrics = new ArrayList<>(collectNodeGauges());
+        metrics.addAll(collectReplicaGauges());
+        metrics.add(createHistogram("loop_iteration_seconds", "Busy time of one iteration", loopIterations));
+        metrics.add(createHistogram("log_commit_seconds", "Time to write and sync one batch", logCommits));
+        node.getContext().getCounters().getValues().forEach((name, value) -> metrics.add(createCounter(name, value)));
+        return new MetricSnapshots(metrics);
+    }
+
+    private List<MetricSnapshot> collectNodeGauges() {
+        NodeContext context = node.getContext();
+        ClockStatus clock = context.getClockGuard().getStatus();
+        double expirySeconds = (double) server.getTls().certificateExpiry().getEpochSecond();
+        double usableBytes = (double) dataDirectory.toFile().getUsableSpace();
+        return List.of(
+                createGauge("draining", "1 if the node gives up its leaderships", toNumber(context.isDraining())),
+                createGauge("client_connections", "Open client connections", server.getClientConnectionCount()),
+                createGauge("clock_offset_seconds", "Wall time minus reference time", clock.offsetNanos() / 1e9),
+                createGauge("clock_uncertainty_seconds", "Error of reference time", clock.uncertaintyNanos() / 1e9),
+                createGauge("clock_may_stamp", "1 if the node passes the clock check", toNumber(clock.mayStamp())),
+                createGauge("disk_usable_bytes", "Free space for the data directory", usableBytes),
+                createGauge("disk_nearly_full", "1 if only cancels are accepted", toNumber(context.isDiskNearlyFull())),
+                createGauge(
+                        "certificate_expiry_timestamp_seconds", "End of the certificate's validity", expirySeconds));
+    }
+
+    private List<MetricSnapshot> collectReplicaGauges() {
+        return List.of(
+                createReplicaGauge("leader", "1 if the replica leads", replica -> toNumber(replica.leader())),
+                createReplicaGauge("caught_up", "1 if it has recovered", replica -> toNumber(replica.isCaughtUp())),
+                createReplicaGauge(
+                        "awaiting_rollback_check",
+                        "1 if it takes only cancels until the other sites answer",
+                        replica -> toNumber(replica.awaitingRollbackCheck())),
+                createReplicaGauge("applied_index", "Last applied log index", replica ->
+                        (double) replica.raft().appliedIndex()));
+    }
+
+    private MetricSnapshot createReplicaGauge(String name, String help, ToDoubleFunction<ReplicaStatus> reader) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + "replica_" + name).help(help);
+        for (ReplicaStatus replica : node.getReplicaStatuses().getStatuses()) {
+            if (replica.member()) {
+                String group = replica.group() == Topology.CONTROL_GROUP ? "control" : String.valueOf(replica.group());
+                gauge.dataPoint(
+                        new GaugeDataPointSnapshot(reader.applyAsDouble(replica), Labels.of("group", group), null));
+            }
+        }
+        return gauge.build();
+    }
+
+    private static MetricSnapshot createGauge(String name, String help, double value) {
+        return GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+                .build();
+    }
+
+    private static MetricSnapshot createCounter(String name, long value) {
+        return CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .dataPoint(
+                        CounterDataPointSnapshot.builder().value((double) value).build())
+                .build();
+    }
+
+    private static MetricSnapshot createHistogram(String name, String help, List<DurationMetric> series) {
+        HistogramSnapshot.Builder histogram =
+                HistogramSnapshot.builder().name(PREFIX + name).help(help);
+        series.forEach(metric -> histogram.dataPoint(metric.collectDataPoint()));
+        return histogram.build();
+    }
+
+    private static double toNumber(boolean value) {
+        return value ? 1 : 0;
+    }
+}

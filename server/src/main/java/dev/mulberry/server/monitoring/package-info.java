@@ -1,0 +1,2 @@
+/** Prometheus metrics and health endpoints. */
+package dev.mulberry.server.monitoring;

@@ -1,0 +1,13 @@
+package dev.mulberry.server.network;
+
+import dev.mulberry.node.runtime.Topology;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+
+/** The nodes with which a node may exchange messages. Thread-safe; the answers can change while the node runs. */
+public interface PeerDirectory {
+    Topology getTopology();
+
+    /** Resolves the peer address of {@code nodeId}. May block. */
+    Optional<InetSocketAddress> findPeerAddress(int nodeId);
+}

@@ -1,0 +1,60 @@
+package dev.mulberry.server.network;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Transport;
+import java.net.ProtocolException;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The framing of a peer connection after its {@link PeerHello}: a 32-bit message length, the 16-bit source and
+ * destination endpoints, and the message. A length of 0 is a keepalive. Frames carry no node id, so a peer can only
+ * speak as the node that its certificate names.
+ */
+final class PeerFrames {
+    static final int HEADER_BYTES = 8;
+
+    private static final int SOURCE_OFFSET = 4;
+    private static final int DESTINATION_OFFSET = 6;
+
+    /** Receives each message. */
+    @FunctionalInterface
+    interface Handler {
+        void onFrame(int sourceEndpoint, int destinationEndpoint, DirectBuffer buffer, int offset, int length);
+    }
+
+    private PeerFrames() {}
+
+    static void writeHeader(MutableDirectBuffer target, int offset, int source, int destination, int length) {
+        target.putInt(offset, length, LITTLE_ENDIAN);
+        target.putShort(offset + SOURCE_OFFSET, (short) Address.getEndpoint(source), LITTLE_ENDIAN);
+        target.putShort(offset + DESTINATION_OFFSET, (short) Address.getEndpoint(destination), LITTLE_ENDIAN);
+    }
+
+    /** Handles the complete frames at the start of {@code input}, and returns their total length. */
+    static int readFrames(DirectBuffer input, Handler handler) throws ProtocolException {
+        int offset = 0;
+        while (input.capacity() - offset >= HEADER_BYTES) {
+            int length = input.getInt(offset, LITTLE_ENDIAN);
+            int source = Short.toUnsignedInt(input.getShort(offset + SOURCE_OFFSET, LITTLE_ENDIAN));
+            int destination = Short.toUnsignedInt(input.getShort(offset + DESTINATION_OFFSET, LITTLE_ENDIAN));
+            if (length < 0
+                    || length > Transport.MAX_MESSAGE_BYTES
+                    || !Address.isValidEndpoint(source)
+                    || !Address.isValidEndpoint(destination)) {
+                throw new ProtocolException(
+                        "invalid frame header: length=" + length + " source=" + source + " destination=" + destination);
+            }
+            if (length > input.capacity() - offset - HEADER_BYTES) {
+                break;
+            }
+            if (length > 0) {
+                handler.onFrame(source, destination, input, offset + HEADER_BYTES, length);
+            }
+            offset += HEADER_BYTES + length;
+        }
+        return offset;
+    }
+}

@@ -1,0 +1,204 @@
+package dev.mulberry.server.network;
+
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Counters;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.server.loop.LoopCounts;
+import dev.mulberry.server.loop.LoopGroup;
+import dev.mulberry.server.loop.LoopThread;
+import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.server.tls.NodeTls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Opens and authenticates a node's peer connections. Thread-safe.
+ *
+ * <p>A connection reaches a loop only if the other side has a certificate of the cluster's authority, the node that
+ * the certificate names is in the {@link PeerDirectory}, and both agree on the number of sites and shards. Until then
+ * the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate.
+ */
+public final class PeerNetwork {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
+
+    private final LoopGroup loops;
+    private final HandshakeGroup handshakes;
+    private final NodeTls tls;
+    private final PeerDirectory directory;
+    private final LongAdder rejectedConnections;
+    private final Map<Integer, PeerTransport> transportsByAddress = new HashMap<>();
+
+    /** Gives each thread of {@code loops}, which have not started yet, its transport to other nodes. */
+    public PeerNetwork(
+            LoopGroup loops, HandshakeGroup handshakes, NodeTls tls, PeerDirectory directory, Counters counters) {
+        this.loops = loops;
+        this.handshakes = handshakes;
+        this.tls = tls;
+        this.directory = directory;
+        rejectedConnections = counters.getCounter("peer_connections_rejected");
+        for (LoopThread thread : loops.getThreads()) {
+            PeerTransport transport = new PeerTransport(this, thread, counters);
+            transportsByAddress.put(thread.getAddress(), transport);
+            thread.setRemoteTransport(transport);
+        }
+    }
+
+    /** Returns the bound address. */
+    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+        return handshakes.listen(address, tls.inboundPeerContext(), _ -> new InboundHandshake());
+    }
+
+    Topology getTopology() {
+        return directory.getTopology();
+    }
+
+    /** Ends, on the link's thread, in {@link PeerLink#addConnection} or {@link PeerLink#onConnectFailed}. */
+    void openConnection(PeerTransport transport, PeerLink link) {
+        OutboundHandshake handshake = new OutboundHandshake(transport, link);
+        // A slow name lookup must not delay other handshakes.
+        Thread.startVirtualThread(() -> {
+            Optional<InetSocketAddress> address = directory.findPeerAddress(Address.getNodeId(link.getRemoteAddress()));
+            if (address.isPresent() && !address.get().isUnresolved()) {
+                handshakes.connect(address.get(), tls.outboundPeerContext(), handshake);
+            } else {
+                handshake.reportFailure(new UnknownHostException(
+                        address.map(InetSocketAddress::getHostString).orElse("not in the cluster file")));
+            }
+        });
+    }
+
+    private void sendHello(Channel channel, int source, int destination) {
+        Topology topology = getTopology();
+        PeerHello hello = new PeerHello(
+                topology.getSiteCount(),
+                topology.getShardCount(),
+                Address.getEndpoint(source),
+                Address.getEndpoint(destination),
+                loops.getLoopCounts());
+        var _ = channel.writeAndFlush(hello.encode(channel.alloc().buffer()), channel.voidPromise());
+    }
+
+    private PeerHello readHello(ByteBuf input) throws ProtocolException {
+        PeerHello hello = PeerHello.decode(input);
+        Topology topology = getTopology();
+        if (hello.siteCount() != topology.getSiteCount() || hello.shardCount() != topology.getShardCount()) {
+            throw new ProtocolException("the peer's cluster file has " + hello.siteCount() + " sites and "
+                    + hello.shardCount() + " shards, not " + topology.getSiteCount() + " and "
+                    + topology.getShardCount());
+        }
+        return hello;
+    }
+
+    private int authenticatePeer(Channel channel) throws IOException {
+        SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+        int nodeId = CertificateAuthority.getNodeId((X509Certificate) session.getPeerCertificates()[0]);
+        if (nodeId == loops.getNodeId() || !getTopology().getNodeIds().contains(nodeId)) {
+            throw new ProtocolException(
+                    "the certificate names " + NodeId.formatName(nodeId) + ", which is not a peer in the cluster file");
+        }
+        return nodeId;
+    }
+
+    /** A peer that restarted with fewer loops may be asked for one that is gone. Its hello corrects the caller. */
+    private static void requireLoop(LoopCounts loopCounts, int address) throws ProtocolException {
+        if (loopCounts.getLoopNumber(address) != Address.getIndex(address)) {
+            throw new ProtocolException("loop " + Address.formatAddress(address) + " does not exist");
+        }
+    }
+
+    private final class InboundHandshake extends Handshake {
+        @Override
+        void onTlsEstablished(Channel channel) throws IOException {
+            authenticatePeer(channel);
+        }
+
+        @Override
+        void onInput(Channel channel, ByteBuf input) throws IOException {
+            if (input.readableBytes() < PeerHello.ENCODED_BYTES) {
+                return;
+            }
+            PeerHello hello = readHello(input);
+            int remoteAddress = Address.ofEndpoint(authenticatePeer(channel), hello.sourceEndpoint());
+            int localAddress = Address.ofEndpoint(loops.getNodeId(), hello.destinationEndpoint());
+            sendHello(channel, localAddress, remoteAddress);
+            requireLoop(loops.getLoopCounts(), localAddress);
+            PeerTransport transport = Objects.requireNonNull(
+                    transportsByAddress.get(loops.getThread(localAddress).getAddress()));
+            handOver(channel, new PeerConnection(channel, transport, remoteAddress, hello.loopCounts(), false));
+        }
+
+        @Override
+        void onFailure(Channel channel, Throwable cause) {
+            if (cause instanceof ClosedChannelException) {
+                return;
+            }
+            rejectedConnections.increment();
+            // Anyone who reaches the port can cause this, so the warnings become exponentially rarer.
+            LOGGER.atLevel(Long.bitCount(rejectedConnections.sum()) == 1 ? Level.WARN : Level.DEBUG)
+                    .log("rejected a peer connection from {}: {}", channel.remoteAddress(), cause.toString());
+        }
+    }
+
+    private final class OutboundHandshake extends Handshake {
+        private final PeerTransport transport;
+        private final PeerLink link;
+        private final int remoteAddress;
+
+        OutboundHandshake(PeerTransport transport, PeerLink link) {
+            this.transport = transport;
+            this.link = link;
+            this.remoteAddress = link.getRemoteAddress();
+        }
+
+        @Override
+        void onTlsEstablished(Channel channel) throws IOException {
+            int nodeId = authenticatePeer(channel);
+            if (nodeId != Address.getNodeId(remoteAddress)) {
+                throw new ProtocolException(
+                        "the certificate at " + channel.remoteAddress() + " names " + NodeId.formatName(nodeId));
+            }
+            int localAddress = transport.getThread().getAddress();
+            sendHello(
+                    channel,
+                    Address.isBulk(remoteAddress) ? Address.toBulk(localAddress) : localAddress,
+                    remoteAddress);
+        }
+
+        @Override
+        void onInput(Channel channel, ByteBuf input) throws IOException {
+            if (input.readableBytes() < PeerHello.ENCODED_BYTES) {
+                return;
+            }
+            LoopCounts loopCounts = readHello(input).loopCounts();
+            transport.getThread().execute(() -> transport.setLoopCounts(Address.getNodeId(remoteAddress), loopCounts));
+            requireLoop(loopCounts, remoteAddress);
+            handOver(channel, new PeerConnection(channel, transport, remoteAddress, loopCounts, true));
+        }
+
+        @Override
+        void onFailure(Channel channel, Throwable cause) {
+            reportFailure(cause);
+        }
+
+        void reportFailure(Throwable cause) {
+            transport.getThread().execute(() -> link.onConnectFailed(cause));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.mulberry.server.tls;
+
+import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+
+/** The certificate authority, node certificates and operator secret that lie beside a cluster file. */
+public final class ClusterCredentials {
+    private ClusterCredentials() {}
+
+    /** Creates those that are missing or outdated and keeps the others, so that it can run again at any time. */
+    public static void createMissingFiles(ClusterConfiguration cluster) throws IOException {
+        CertificateAuthority authority =
+                CertificateAuthority.openOrCreate(cluster.getAuthorityCertificateFile(), cluster.getAuthorityKeyFile());
+        for (NodeConfiguration node : cluster.nodes()) {
+            if (!CertificateAuthority.isCurrent(node, cluster.getCertificateFile(node))) {
+                Files.deleteIfExists(cluster.getKeyFile(node));
+                authority.issueCertificate(node, cluster.getCertificateFile(node), cluster.getKeyFile(node));
+            }
+        }
+        if (!Files.exists(cluster.getOperatorHashFile())) {
+            String secret = Secrets.generateSecret();
+            PrivateFiles.createFile(cluster.getOperatorSecretFile(), secret + "\n");
+            Files.writeString(
+                    cluster.getOperatorHashFile(), SecretHash.hashSecret(secret).sha256() + "\n");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.mulberry.server.tls;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.ConfigurationException;
+import dev.mulberry.server.config.NodeConfiguration;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProtocols;
+import java.io.File;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import javax.net.ssl.SSLException;
+
+/** A node's TLS 1.3 contexts. Netty uses BoringSSL where its native library loads, and the JDK's TLS elsewhere. */
+public record NodeTls(
+        SslContext clientListenerContext,
+        SslContext inboundPeerContext,
+        SslContext outboundPeerContext,
+        Instant certificateExpiry) {
+
+    /**
+     * Reads the certificate and key of {@code node}.
+     *
+     * @throws ConfigurationException if they are unreadable, expired, or of another node or cluster
+     */
+    public static NodeTls read(ClusterConfiguration cluster, NodeConfiguration node) {
+        X509Certificate certificate = readVerifiedCertificate(cluster, node);
+        File authorityFile = cluster.getAuthorityCertificateFile().toFile();
+        File certificateFile = cluster.getCertificateFile(node).toFile();
+        File keyFile = cluster.getKeyFile(node).toFile();
+        try {
+            return new NodeTls(
+                    buildContext(SslContextBuilder.forServer(certificateFile, keyFile)),
+                    buildContext(SslContextBuilder.forServer(certificateFile, keyFile)
+                            .trustManager(authorityFile)
+                            .clientAuth(ClientAuth.REQUIRE)),
+                    // A peer is identified by the node name in its certificate, because nodes can share a host.
+                    buildContext(SslContextBuilder.forClient()
+                            .keyManager(certificateFile, keyFile)
+                            .trustManager(authorityFile)
+                            .endpointIdentificationAlgorithm(null)),
+                    certificate.getNotAfter().toInstant());
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new ConfigurationException(
+                    keyFile + ": not a readable private key for " + certificateFile + ": " + e.getCause(), e);
+        }
+    }
+
+    private static X509Certificate readVerifiedCertificate(ClusterConfiguration cluster, NodeConfiguration node) {
+        Path file = cluster.getCertificateFile(node);
+        Path authorityFile = cluster.getAuthorityCertificateFile();
+        X509Certificate certificate = CertificateAuthority.readCertificate(file);
+        try {
+            certificate.verify(
+                    CertificateAuthority.readCertificate(authorityFile).getPublicKey());
+            certificate.checkValidity();
+        } catch (GeneralSecurityException e) {
+            throw new ConfigurationException(file + ": not a valid certificate of " + authorityFile + ": " + e, e);
+        }
+        if (CertificateAuthority.getNodeId(certificate) != node.nodeId()) {
+            throw new ConfigurationException(
+                    file + ": issued to " + certificate.getSubjectX500Principal() + ", not to " + node.getName());
+        }
+        return certificate;
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        return builder.protocols(SslProtocols.TLS_v1_3).build();
+    }
+}

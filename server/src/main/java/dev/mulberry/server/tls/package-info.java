@@ -1,0 +1,2 @@
+/** The cluster's certificate authority, the files that hold secrets, and the TLS contexts built from them. */
+package dev.mulberry.server.tls;

@@ -1,0 +1,41 @@
+package dev.mulberry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterFileWatcherTest {
+    private ClusterFileWatcher watcher;
+    private Path file;
+
+    @BeforeEach
+    void addNodeToFile(@TempDir Path directory) throws IOException {
+        watcher = new ClusterFileWatcher(
+                ClusterConfiguration.read(TestClusters.writeClusterFile(directory, "a1", "a2", "a3")), 1);
+        file = TestClusters.writeClusterFile(directory, "a1", "a2", "a3", "a4");
+    }
+
+    @Test
+    void reportsAnAddedNodeOnce() {
+        assertThat(watcher.reloadFile()).isTrue();
+        assertThat(watcher.reloadFile()).isFalse();
+        assertThat(watcher.findPeerAddress(4)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"not TOML", "cluster.shard_count = 8"})
+    void keepsThePreviousNodesIfTheFileCannotBeUsed(String firstLine) throws IOException {
+        Files.writeString(file, firstLine + "\n" + Files.readString(file));
+
+        assertThat(watcher.reloadFile()).isFalse();
+        assertThat(watcher.getTopology().getNodeIds()).containsExactly(1, 2, 3);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.mulberry.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void refusesTheDiskOfAnotherNode() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+        DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+        DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+
+        Files.move(directory.resolve("data/a1"), directory.resolve("data/a2"));
+
+        assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a2")))
+                .hasMessageContaining("belongs to 'version=1 node=a1");
+    }
+
+    @Test
+    void refusesTheDiskOfAnotherCluster() throws IOException {
+        ClusterConfiguration staging = TestClusters.createCluster(directory.resolve("staging"));
+        ClusterConfiguration production = TestClusters.createCluster(directory.resolve("production"));
+        DataDirectory.lockDirectory(staging, staging.getNode("a1")).close();
+
+        Files.move(directory.resolve("staging/data"), directory.resolve("production/data"));
+
+        assertThatThrownBy(() -> DataDirectory.lockDirectory(production, production.getNode("a1")))
+                .hasMessageContaining("belongs to");
+    }
+}
