@@ -1,0 +1,49 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.deployment.DeploymentFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** Creates the files of a real deployment. */
+@Command(
+        name = "init",
+        description = {
+            "Turn a cluster file into each node's configuration, certificate and systemd unit.",
+            "Run it again with the same output directory to add nodes or to renew certificates."
+        })
+final class InitCommand implements Callable<Integer> {
+    @Option(names = "--config", paramLabel = "FILE", description = "The cluster file. Default: ${DEFAULT-VALUE}.")
+    private Path clusterFile = Path.of(ClusterConfiguration.FILE_NAME);
+
+    @Option(names = "--output-directory", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
+    private Path outputDirectory = Path.of("deployment");
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfiguration cluster = DeploymentFiles.writeFiles(clusterFile, outputDirectory);
+        System.out.println("Copy each directory to /etc/mulberry on its host:");
+        for (NodeConfiguration node : cluster.nodes()) {
+            System.out.println("  " + DeploymentFiles.getNodeDirectory(cluster, node) + "  "
+                    + node.addresses().host());
+        }
+        System.out.printf(
+                """
+
+                Then, on each host:
+                  mulberry doctor --name NODE
+                  mulberry node bootstrap --name NODE   # only when the cluster or the site is new
+                  mulberry node --name NODE             # or install mulberry.service
+
+                Give clients %s.
+                Keep %s and %s private, and back them up.
+                """,
+                cluster.getAuthorityCertificateFile(), cluster.getAuthorityKeyFile(), cluster.getOperatorSecretFile());
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.server.JavaCommand;
+import dev.mulberry.server.ProcessImage;
+import dev.mulberry.server.ServerProcess;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/** Runs or prepares one node of a real deployment. */
+@Command(name = "node", description = "Run one node of a deployment until it is stopped.")
+final class NodeCommand implements Callable<Integer> {
+    @Mixin
+    private final NodeSelection selection = new NodeSelection();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfiguration cluster = selection.readCluster();
+        NodeConfiguration node = selection.getNode(cluster);
+        List<String> arguments = List.of(cluster.file().toString(), node.getName());
+        ProcessImage.replaceProcess(
+                JavaCommand.buildCommand(node.resources().getJvmOptions(), ServerProcess.class, arguments));
+        return ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "bootstrap",
+            description = {
+                "Prepare a node's empty data directory, once, when a cluster or a replacement site is created.",
+                "Do not run it for a node that is added later or that lost its disk: such a node copies its peers' data."
+            })
+    void bootstrapNode(@Mixin NodeSelection target) throws IOException {
+        ClusterConfiguration cluster = target.readCluster();
+        NodeConfiguration node = target.getNode(cluster);
+        new ServerProcess(cluster.file(), node.getName()).bootstrapNode();
+        System.out.println("Bootstrapped node " + node.getName() + " in " + node.dataDirectory());
+    }
+}

@@ -1,0 +1,109 @@
+package dev.mulberry.testbed.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.tls.ClusterCredentials;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Writes the cluster file and credentials of a local cluster, with nodes sized to share this machine. */
+final class LocalClusterFile {
+    private static final String HOST = "127.0.0.1";
+
+    /** The client, peer and metrics ports, and one emulator port for each other site. */
+    private static final int PORTS_PER_NODE = 5;
+
+    // Ports are picked below the ephemeral range, where no outgoing connection can take one while its node is down.
+    private static final int MIN_PORT = 21_000;
+    private static final int MAX_PORT = 32_000;
+
+    private LocalClusterFile() {}
+
+    static ClusterConfiguration writeFiles(LocalClusterOptions options) throws IOException {
+        StringBuilder text = new StringBuilder("""
+                [cluster]
+                shard_count = %s
+                replica_count = %s
+
+                [defaults]
+                """.formatted(options.shardCount(), options.replicaCount()));
+        computeDefaults(options).forEach((key, value) -> text.append(key + " = " + value + "\n"));
+        int portCount = options.getNodeIds().size() * PORTS_PER_NODE;
+        int port = options.basePort() != 0 ? options.basePort() : findFreePorts(portCount);
+        for (int nodeId : options.getNodeIds()) {
+            text.append(formatNode(nodeId, port, options.siteCount()));
+            port += PORTS_PER_NODE;
+        }
+        Path file = Files.createDirectories(options.directory()).resolve(ClusterConfiguration.FILE_NAME);
+        ClusterConfiguration configuration = ClusterConfiguration.read(Files.writeString(file, text));
+        ClusterCredentials.createMissingFiles(configuration);
+        return configuration;
+    }
+
+    /** Divides the machine evenly among the nodes and one load generator. */
+    private static Map<String, String> computeDefaults(LocalClusterOptions options) {
+        int shareCount = options.getNodeIds().size() + 1;
+        int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / shareCount);
+        long memoryMebibytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        Map<String, String> defaults = new TreeMap<>(Map.of(
+                "host",
+                '"' + HOST + '"',
+                "data_directory",
+                "\"data/{name}\"",
+                "cores",
+                Integer.toString(coreCount),
+                "heap_mib",
+                Integer.toString(Math.clamp(memoryMebibytes / 2 / shareCount, 384, 3072)),
+                "log_mib",
+                coreCount == 1 ? "64" : "512"));
+        defaults.putAll(options.nodeSettings());
+        return defaults;
+    }
+
+    private static String formatNode(int nodeId, int firstPort, int siteCount) {
+        int port = firstPort + 3;
+        StringBuilder text =
+                new StringBuilder("""
+
+                [nodes.%s]
+                client_port = %s
+                peer_port = %s
+                metrics_port = %s
+                """.formatted(NodeId.formatName(nodeId), firstPort, firstPort + 1, firstPort + 2));
+        for (int site = 0; site < siteCount; site++) {
+            if (site != NodeId.getSite(nodeId)) {
+                text.append("peer_address_from.%s = \"%s:%s\"\n".formatted(NodeId.formatSiteName(site), HOST, port++));
+            }
+        }
+        return text.toString();
+    }
+
+    static int findFreePorts(int portCount) throws IOException {
+        return ThreadLocalRandom.current()
+                .ints(100, MIN_PORT, MAX_PORT - portCount)
+                .filter(first -> IntStream.range(first, first + portCount).allMatch(LocalClusterFile::isPortFree))
+                .findFirst()
+                .orElseThrow(() -> new IOException(
+                        "found no " + portCount + " consecutive free ports from " + MIN_PORT + " to " + MAX_PORT));
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
