@@ -59,7 +59,7 @@ final class FollowerProgress {
     }
 
     boolean isResponsive() {
-        return (unansweredHeartbeatCount - 1) * state.settings.heartbeatIntervalNanos()
+        return unansweredHeartbeatCount * state.settings.heartbeatIntervalNanos()
                 < state.settings.electionTimeoutNanos();
     }
 

@@ -1,0 +1,54 @@
+package dev.mulberry.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link FaultSchedule}s. The properties {@code raft.firstSeed} and {@code raft.seedCount} choose which. */
+class RandomFaultTest {
+    private static final int DEFAULT_SEED_COUNT = 1000;
+    private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 0);
+    private static final int SEED_COUNT = Integer.getInteger("raft.seedCount", DEFAULT_SEED_COUNT);
+
+    @Test
+    void staysSafeUnderFaultsAndConvergesAfterTheHeal() {
+        Map<String, Long> eventCounts = runSeeds(FIRST_SEED, SEED_COUNT, _ -> {});
+
+        if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+            assertThat(eventCounts)
+                    .containsKeys("EMPTY_DISK", "OLD_DISK", "TRUNCATED_LOG", "CORRUPT_RECORD", "LOST_SNAPSHOT")
+                    .containsKeys("TRANSFER", "MEMBERSHIP", "snapshot installed", "log dropped");
+        }
+        if (SEED_COUNT > DEFAULT_SEED_COUNT) {
+            System.out.println(eventCounts);
+        }
+    }
+
+    @Test
+    void catchesAnAcknowledgementBeforeTheSync() {
+        assertThatThrownBy(() -> runSeeds(0, DEFAULT_SEED_COUNT, node -> node.syncSkipped = true))
+                .rootCause()
+                .hasMessageFindingMatch("committed entry lost|second leader");
+    }
+
+    private static Map<String, Long> runSeeds(long firstSeed, int seedCount, Consumer<TestNode> prepareNode) {
+        Map<String, Long> eventCounts = new TreeMap<>();
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+            FaultSchedule schedule = new FaultSchedule(seed);
+            schedule.cluster.nodes.forEach(prepareNode);
+            try {
+                schedule.run();
+            } catch (AssertionError | RuntimeException error) {
+                throw new AssertionError(
+                        "replay: mvn -pl raft test -Dtest=RandomFaultTest -Draft.seedCount=1 -Draft.firstSeed=" + seed,
+                        error);
+            }
+            schedule.cluster.eventCounts.forEach((name, count) -> eventCounts.merge(name, (long) count, Long::sum));
+        }
+        return eventCounts;
+    }
+}
