@@ -28,6 +28,9 @@ public interface EngineListener {
      */
     default void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {}
 
+    /** Reports the end of a post, amend, order, cancel or mass cancel command, once, whatever its outcome. */
+    default void onRequestApplied() {}
+
     /** Reports the end of an import command. {@link ShardEngine#getLastIndex} tells how far it got. */
     default void onImport(int origin, int sourceSite, ImportResult result) {}
 }

@@ -44,6 +44,7 @@ final class EntryProcessor {
     private final EntryHeaderDecoder entryHeader = new EntryHeaderDecoder();
     private final MassCancelCommandDecoder massCancel = new MassCancelCommandDecoder();
     private final ShardState state;
+    private final EngineListener listener;
     private final EventLog log;
     private final OrderQueue orderQueue;
     private final Lifecycle lifecycle;
@@ -57,6 +58,7 @@ final class EntryProcessor {
 
     EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener) {
         this.state = state;
+        this.listener = listener;
         log = new EventLog(state, listener);
         Policies policies = new Policies(state);
         QuotaMover mover = new QuotaMover(state, log);
@@ -129,6 +131,21 @@ final class EntryProcessor {
         if (header.schemaId() != EntryHeaderDecoder.SCHEMA_ID || length - HEADER_BYTES < getBlockLength(templateId)) {
             return;
         }
+        if (applyRequest(templateId, entry, offset)) {
+            runSteps();
+            listener.onRequestApplied();
+            return;
+        }
+        if (templateId == ImportCommandDecoder.TEMPLATE_ID) {
+            stepBudget += importer.applyImport(entry, offset + HEADER_BYTES, offset + length);
+        } else {
+            controlCommands.apply(templateId, entry, offset);
+        }
+        runAllDuties();
+    }
+
+    /** Applies the command and returns true if it is a client's. */
+    private boolean applyRequest(int templateId, DirectBuffer entry, int offset) {
         int bodyOffset = offset + HEADER_BYTES;
         switch (templateId) {
             case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset);
@@ -139,16 +156,11 @@ final class EntryProcessor {
                 massCancel.wrapAndApplyHeader(entry, offset, header);
                 intake.applyMassCancel(massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId());
             }
-            case ImportCommandDecoder.TEMPLATE_ID -> {
-                stepBudget += importer.applyImport(entry, bodyOffset, offset + length);
-                runAllDuties();
-            }
             default -> {
-                controlCommands.apply(templateId, entry, offset);
-                runAllDuties();
+                return false;
             }
         }
-        runSteps();
+        return true;
     }
 
     /** Deferred cancels come before the acknowledgement, which tells the peers that they have taken effect. */
