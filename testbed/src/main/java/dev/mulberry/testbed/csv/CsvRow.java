@@ -1,0 +1,94 @@
+package dev.mulberry.testbed.csv;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One data row. Each getter throws {@link IllegalArgumentException} naming the column and the invalid value. */
+public final class CsvRow {
+    /** Three zeros after the mark are excluded, because {@code 1.000} may mean one thousand. */
+    private static final Pattern INTEGER_WITH_ZERO_FRACTION = Pattern.compile("([+-]?\\d{1,18})[.,]0{1,2}");
+
+    private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9]\\d{0,2},\\d{3}");
+
+    private final CsvFile.Header header;
+    private final List<String> fields;
+
+    CsvRow(CsvFile.Header header, List<String> fields) {
+        for (int index = header.columns().size(); index < fields.size(); index++) {
+            if (!fields.get(index).isBlank()) {
+                throw new IllegalArgumentException("the row has " + fields.size() + " fields but the header has "
+                        + header.columns().size() + "; quote any value that contains '" + header.separator() + "'");
+            }
+        }
+        this.header = header;
+        this.fields = fields;
+    }
+
+    /** Returns the value without surrounding white space, or the empty string if the row or file lacks the column. */
+    public String getText(String column) {
+        int index = header.columns().indexOf(column);
+        return index < 0 || index >= fields.size() ? "" : stripField(fields.get(index));
+    }
+
+    public boolean hasValue(String column) {
+        return !getText(column).isEmpty();
+    }
+
+    public String getRequiredText(String column) {
+        String text = getText(column);
+        if (text.isEmpty()) {
+            throw new IllegalArgumentException(column + " is empty");
+        }
+        return text;
+    }
+
+    public long getLong(String column) {
+        String text = getRequiredText(column);
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            Matcher matcher = INTEGER_WITH_ZERO_FRACTION.matcher(text);
+            if (matcher.matches()) {
+                return Long.parseLong(matcher.group(1));
+            }
+            throw new IllegalArgumentException(
+                    column + " '" + text + "' is not a 64-bit integer without thousands separators", e);
+        }
+    }
+
+    public long getLong(String column, long defaultValue) {
+        return hasValue(column) ? getLong(column) : defaultValue;
+    }
+
+    /** Accepts a decimal comma wherever it cannot be a thousands separator, and in any semicolon-separated file. */
+    public BigDecimal getDecimal(String column) {
+        String text = getRequiredText(column);
+        if (header.separator() != ';' && THOUSANDS_COMMA.matcher(text).matches()) {
+            throw new IllegalArgumentException(column + " '" + text + "' is ambiguous; write " + text.replace(',', '.')
+                    + " or " + text.replace(",", ""));
+        }
+        try {
+            return new BigDecimal(text.replace(',', '.'));
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(
+                    column + " '" + text + "' is not a decimal number without thousands separators", e);
+        }
+    }
+
+    /** Returns the element of {@code choices} whose {@code toString()} equals the value, ignoring case. */
+    public <T> T getChoice(String column, List<T> choices) {
+        String text = getRequiredText(column);
+        for (T choice : choices) {
+            if (choice.toString().equalsIgnoreCase(text)) {
+                return choice;
+            }
+        }
+        throw new IllegalArgumentException(column + " '" + text + "' is not one of " + choices);
+    }
+
+    static String stripField(String field) {
+        return field.replace('\u00a0', ' ').strip();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.mulberry.testbed.workload;
+
+import dev.mulberry.testbed.market.Request;
+import java.time.Duration;
+import java.util.Iterator;
+
+/**
+ * A seeded stream of requests in time order, set-up first. Every iteration yields the same requests.
+ *
+ * @param ordersPerSecond the mean order rate over all sites; the rates of dealer requests scale with it
+ */
+public record Workload(WorkloadKind kind, double ordersPerSecond, Duration duration, long seed, Population population)
+        implements Iterable<Request> {
+
+    public Workload {
+        if (!Double.isFinite(ordersPerSecond) || ordersPerSecond <= 0) {
+            throw new IllegalArgumentException("the order rate must be positive, got " + ordersPerSecond);
+        }
+        if (!duration.isPositive()) {
+            throw new IllegalArgumentException("the duration must be positive, got " + duration.toMillis() + " ms");
+        }
+    }
+
+    @Override
+    public Iterator<Request> iterator() {
+        RequestStream stream = new RequestStream(this);
+        if (kind == WorkloadKind.BLOCKS) {
+            new BlockMarket(this, stream).scheduleEvents();
+        } else {
+            new ContinuousMarket(this, stream).scheduleEvents();
+        }
+        return stream;
+    }
+}
