@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator commands that change reference data, over an operator's session. Each is idempotent, and completes with a
- * JSON summary once every reachable node has applied it. Any site accepts them.
+ * JSON summary once every reachable node has applied it. Any site accepts them. A large load is sent as several
+ * commands, and gives one line of JSON for each.
  */
 public final class Administration {
+    /** Keeps a command's body within the protocol's limit. */
+    private static final int INSTRUMENTS_PER_COMMAND = 60_000;
+
+    private static final int ACCOUNTS_PER_COMMAND = 5_000;
+
     private final Session session;
 
     public Administration(Session operatorSession) {
@@ -18,14 +24,17 @@ public final class Administration {
 
     /** Creates those of {@code symbols} that do not exist yet, in order, and spreads them over the shards. */
     public CompletableFuture<String> loadInstruments(List<String> symbols) {
-        return session.runOperatorCommand(
-                "instruments.load", symbols.stream().map(List::of).toList());
+        return loadInBatches(
+                "instruments.load",
+                INSTRUMENTS_PER_COMMAND,
+                symbols.stream().map(List::of).toList());
     }
 
     /** Creates the accounts that do not exist yet, in order. An existing account keeps its secret. */
     public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts) {
-        return session.runOperatorCommand(
+        return loadInBatches(
                 "accounts.load",
+                ACCOUNTS_PER_COMMAND,
                 accounts.stream()
                         .map(account -> List.of(
                                 account.name(),
@@ -63,6 +72,16 @@ public final class Administration {
 
     public CompletableFuture<String> resumeTrading(String symbol) {
         return session.runOperatorCommand("resume", symbol);
+    }
+
+    private CompletableFuture<String> loadInBatches(String command, int batchSize, List<List<String>> rows) {
+        CompletableFuture<String> results = CompletableFuture.completedFuture("");
+        for (int start = 0; start < rows.size(); start += batchSize) {
+            List<List<String>> batch = rows.subList(start, Math.min(rows.size(), start + batchSize));
+            results = results.thenCompose(
+                    earlier -> session.runOperatorCommand(command, batch).thenApply(json -> earlier + json + "\n"));
+        }
+        return results;
     }
 
     private static String formatLimit(@Nullable Long limit) {

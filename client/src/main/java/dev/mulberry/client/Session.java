@@ -16,7 +16,6 @@ import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -90,10 +89,8 @@ public final class Session implements AutoCloseable {
     /** Looks up {@code symbol}, first in the client's directory. Fails with {@code UNKNOWN_INSTRUMENT} if there is none. */
     public CompletableFuture<Instrument> findInstrument(String symbol) {
         if (!Instrument.isValidSymbol(symbol)) {
-            return CompletableFuture.failedFuture(new MulberryException(
-                    Reason.UNKNOWN_INSTRUMENT,
-                    "symbol '" + symbol + "' is not 1 to " + Protocol.MAX_SYMBOL_LENGTH
-                            + " printable ASCII characters"));
+            return CompletableFuture.failedFuture(
+                    new MulberryException(Reason.UNKNOWN_INSTRUMENT, Instrument.describeInvalidSymbol(symbol)));
         }
         Instrument known = directory.findBySymbol(symbol);
         return known != null ? CompletableFuture.completedFuture(known) : fetchInstrument(symbol, 0);

@@ -9,4 +9,8 @@ public record Instrument(int id, String symbol, int shard) {
                 && symbol.chars().allMatch(character -> character >= ' ' && character <= '~')
                 && symbol.strip().length() == symbol.length();
     }
+
+    public static String describeInvalidSymbol(String symbol) {
+        return "symbol '" + symbol + "' is not 1 to " + Protocol.MAX_SYMBOL_LENGTH + " printable ASCII characters";
+    }
 }

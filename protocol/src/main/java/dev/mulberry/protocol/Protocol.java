@@ -15,7 +15,7 @@ public final class Protocol {
     public static final int MAX_CHUNK_BYTES = 60 * 1024;
 
     /** Largest operator request or response body, summed over its chunks. */
-    public static final int MAX_OPERATOR_BODY_BYTES = 32 * 1024 * 1024;
+    public static final int MAX_OPERATOR_BODY_BYTES = 1_040_000;
 
     public static final int MAX_SITE_COUNT = 3;
     public static final int MAX_SHARD_COUNT = 64;

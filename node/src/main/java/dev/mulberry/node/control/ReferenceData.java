@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Fields are assigned only by the {@code with} methods, on a copy that has not been published yet.
  */
 public final class ReferenceData {
-    /** The account, with id 0, whose first secret comes from the cluster's configuration. */
+    /** The account, with id 0, whose secret comes from the cluster's configuration. */
     public static final String INITIAL_OPERATOR_NAME = "operator";
 
     private long version;
@@ -29,6 +29,7 @@ public final class ReferenceData {
     private BitSet disabledAccounts = new BitSet();
     private SortedMap<String, String> settings = Collections.emptySortedMap();
     private List<SiteState> sites;
+    private boolean ownInstallationRetired;
 
     private ReferenceData(int siteCount) {
         sites = Collections.nCopies(siteCount, SiteState.INITIAL);
@@ -43,6 +44,7 @@ public final class ReferenceData {
         disabledAccounts = original.disabledAccounts;
         settings = original.settings;
         sites = original.sites;
+        ownInstallationRetired = original.ownInstallationRetired;
     }
 
     /** Returns version 0, which must be the same on every node of a cluster. */
@@ -54,6 +56,11 @@ public final class ReferenceData {
     /** Returns the number of changes applied. Versions are comparable within a site, but not between sites. */
     public long getVersion() {
         return version;
+    }
+
+    /** Returns false until a started node has caught up with its site's control group. */
+    public boolean isLoaded() {
+        return version > 0;
     }
 
     public @Nullable Instrument findInstrument(int instrumentId) {
@@ -117,6 +124,11 @@ public final class ReferenceData {
         return sites.get(site);
     }
 
+    /** Returns whether a retire order names this very installation of the node's site, rather than a predecessor. */
+    public boolean isOwnInstallationRetired() {
+        return ownInstallationRetired;
+    }
+
     /** Returns the site that writes instruments, accounts and venue settings: the oldest active one, or -1. */
     public int getWriterSite() {
         int writerSite = -1;
@@ -177,6 +189,12 @@ public final class ReferenceData {
         newSites.set(site, state);
         ReferenceData copy = new ReferenceData(this);
         copy.sites = newSites;
+        return copy;
+    }
+
+    public ReferenceData withOwnInstallationRetired() {
+        ReferenceData copy = new ReferenceData(this);
+        copy.ownInstallationRetired = true;
         return copy;
     }
 

@@ -1,0 +1,140 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.control.ReferenceState.Restriction;
+import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Secrets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The operator commands for accounts. */
+final class AccountCommands {
+    /** An account as operators see it, without its secret hash. */
+    record AccountRow(
+            int id, String name, AccountRole role, long maxQuantity, int maxRequestsPerSecond, boolean disabled) {}
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+    private static final int LIST_PAGE_SIZE = 4000;
+
+    private AccountCommands() {}
+
+    static void registerCommands(ControlLoop control, NodeContext node) {
+        control.registerEdit("accounts.load", Scope.WRITER, AccountCommands::loadAccounts);
+        control.registerEdit("accounts.rotate", Scope.WRITER, (rows, changes) -> {
+            Account account = findEditableAccount(rows.getFirst(), changes);
+            changes.defineAccounts(List.of(account.withSecretHash(
+                    hashNewSecret(account.name(), rows.getFirst().getText(1)))));
+            return "rotated the secret of " + account.name();
+        });
+        control.registerEdit("accounts.limit", Scope.WRITER, (rows, changes) -> {
+            Account account = applyLimits(findEditableAccount(rows.getFirst(), changes), rows.getFirst(), 1);
+            changes.defineAccounts(List.of(account));
+            return account.name() + " has max_quantity " + account.maxQuantity() + " and max_requests_per_second "
+                    + account.maxRequestsPerSecond() + " (0 is unlimited)";
+        });
+        control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
+            Account account = findEditableAccount(rows.getFirst(), changes);
+            changes.addRestriction(new Restriction(RestrictionKind.ACCOUNT_DISABLE, account.id()));
+            return "disabled " + account.name();
+        });
+        control.registerEdit("accounts.enable", Scope.SITE_LEADER, (rows, changes) -> {
+            Account account = findEditableAccount(rows.getFirst(), changes);
+            changes.removeRestriction(new Restriction(RestrictionKind.ACCOUNT_DISABLE, account.id()));
+            return "enabled " + account.name();
+        });
+        control.registerCommand(
+                "accounts.list",
+                Scope.NODE,
+                rows -> CompletableFuture.completedFuture(listAccounts(node.getReferenceData(), rows.getFirst())));
+    }
+
+    /** Rows are name, role, secret and the two limits. A reloaded file must not revive a rotated secret, so it is kept. */
+    private static String loadAccounts(List<Arguments> rows, ChangeSet changes) {
+        ReferenceData data = changes.getData();
+        Map<String, Account> accountsByName = new LinkedHashMap<>();
+        int createdCount = 0;
+        for (Arguments row : rows) {
+            String name = row.getText(0);
+            if (!NAME.matcher(name).matches()) {
+                throw new CommandException("account name '" + name + "' does not match " + NAME);
+            }
+            AccountRole role = parseRole(name, row.getText(1));
+            Account account = data.findAccount(name);
+            if (account == null) {
+                account = new Account(
+                        data.getAccounts().size() + createdCount++, name, role, hashNewSecret(name, row.getText(2)));
+            } else if (account.role() != role) {
+                throw new CommandException(
+                        "account " + name + " has role " + account.role() + ", which cannot change to " + role);
+            }
+            if (accountsByName.put(name, applyLimits(account, row, 3)) != null) {
+                throw new CommandException("account " + name + " is listed twice");
+            }
+        }
+        changes.defineAccounts(List.copyOf(accountsByName.values()));
+        return "created " + createdCount + " accounts; " + (rows.size() - createdCount)
+                + " existed and keep their secrets";
+    }
+
+    private static List<AccountRow> listAccounts(ReferenceData data, Arguments arguments) {
+        return data.getAccounts().stream()
+                .skip(arguments.getNumber(0, "first account id", Integer.MAX_VALUE, 0))
+                .limit(LIST_PAGE_SIZE)
+                .map(account -> new AccountRow(
+                        account.id(),
+                        account.name(),
+                        account.role(),
+                        account.maxQuantity(),
+                        account.maxRequestsPerSecond(),
+                        data.isDisabled(account.id())))
+                .toList();
+    }
+
+    private static Account findEditableAccount(Arguments arguments, ChangeSet changes) {
+        String name = arguments.getText(0);
+        if (name.equals(ReferenceData.INITIAL_OPERATOR_NAME)) {
+            // It must log on while the control group is down, when no node could know of such a change.
+            throw new CommandException(
+                    Reason.NOT_PERMITTED,
+                    "account '" + name + "' is defined by the cluster configuration; change it there");
+        }
+        Account account = changes.getData().findAccount(name);
+        if (account == null) {
+            throw new CommandException("there is no account '" + name + "'");
+        }
+        return account;
+    }
+
+    private static Account applyLimits(Account account, Arguments row, int firstIndex) {
+        return account.withLimits(
+                row.getNumber(firstIndex, "max_quantity of " + account.name(), Long.MAX_VALUE, account.maxQuantity()),
+                (int) row.getNumber(
+                        firstIndex + 1,
+                        "max_requests_per_second of " + account.name(),
+                        Integer.MAX_VALUE,
+                        account.maxRequestsPerSecond()));
+    }
+
+    private static AccountRole parseRole(String name, String role) {
+        return Stream.of(AccountRole.TRADER, AccountRole.DEALER, AccountRole.OPERATOR)
+                .filter(candidate -> candidate.name().equalsIgnoreCase(role))
+                .findAny()
+                .orElseThrow(() -> new CommandException(
+                        "role '" + role + "' of account " + name + " must be trader, dealer or operator"));
+    }
+
+    private static SecretHash hashNewSecret(String name, String secret) {
+        if (secret.length() < Secrets.MIN_LENGTH) {
+            throw new CommandException(
+                    "the secret of account " + name + " must be at least " + Secrets.MIN_LENGTH + " random characters");
+        }
+        return SecretHash.hashSecret(secret);
+    }
+}

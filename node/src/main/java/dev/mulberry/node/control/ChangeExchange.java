@@ -1,0 +1,223 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.node.control.ChangeLog.Prefix;
+import dev.mulberry.node.control.codec.ChangeBatchDecoder;
+import dev.mulberry.node.control.codec.ChangeBatchEncoder;
+import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
+import dev.mulberry.node.control.codec.ChangeLogHeadEncoder;
+import dev.mulberry.node.control.codec.FetchChangesDecoder;
+import dev.mulberry.node.control.codec.FetchChangesEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+
+/**
+ * Spreads changes through the cluster. Each site's control leader announces the head of its log to every node. The nodes
+ * of its own site fetch what they lack into their {@link ReferenceState}; the leaders of the other sites fetch it into
+ * their control groups. A log includes what its site imported, so any site relays for any other.
+ *
+ * <p>No cursor is stored. A fetch names a set of changes by its digest and the receiver skips those that it has, so a new
+ * leader, or a site that lost its disks, resynchronizes by itself.
+ */
+final class ChangeExchange {
+    private static final long ANNOUNCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final int BATCH_BYTES = 768 * 1024;
+
+    /** What this node knows about one site's control group. */
+    private static final class Source {
+        int leaderId = NodeId.NONE;
+        Prefix head = Prefix.EMPTY;
+        int headSiteTransitionCount;
+
+        /** The part of the source's log that has been applied or proposed here. */
+        Prefix cursor = Prefix.EMPTY;
+
+        /** The {@code headSiteTransitionCount} of the last head that the cursor reached, or -1. */
+        int reachedSiteTransitionCount = -1;
+
+        long nextFetchNanos;
+    }
+
+    private final NodeContext node;
+    private final ControlSender sender;
+    private final ControlGroup group;
+    private final ReferenceState state;
+    private final List<Source> sources;
+    private Prefix announcedHead = Prefix.EMPTY;
+    private long nextAnnounceNanos;
+    private boolean synchronizedWithSite;
+
+    ChangeExchange(NodeContext node, LoopContext loop, ControlGroup group, ReferenceState state) {
+        this.node = node;
+        this.sender = new ControlSender(loop);
+        this.group = group;
+        this.state = state;
+        this.sources = Stream.generate(Source::new)
+                .limit(node.getTopology().getSiteCount())
+                .toList();
+    }
+
+    /** Returns the node that last announced itself as the control leader of {@code site}, or {@link NodeId#NONE}. */
+    int getLeaderId(int site) {
+        return site < 0 ? NodeId.NONE : sources.get(site).leaderId;
+    }
+
+    /** Returns whether, since this node started, its state has reached a head that its site's leader announced. */
+    boolean isSynchronizedWithSite() {
+        return synchronizedWithSite;
+    }
+
+    /**
+     * Returns whether this leader has imported every other active site's log up to a point at which that site knew the
+     * current retire and join orders. No change of an earlier writer can arrive after that.
+     */
+    boolean holdsAllEarlierWrites() {
+        int siteTransitionCount = state.countSiteTransitions();
+        return streamOtherActiveSites().allMatch(source -> source.reachedSiteTransitionCount == siteTransitionCount);
+    }
+
+    /** Returns whether a second site, if there is one, holds this site's whole log. */
+    boolean isLogConfirmed() {
+        return streamOtherActiveSites().findAny().isEmpty()
+                || streamOtherActiveSites()
+                        .anyMatch(source -> source.head.equals(group.getLog().getHead()));
+    }
+
+    /** Forgets progress that rested on proposals, which a change of leadership may have discarded. */
+    void resetCursors() {
+        for (Source source : sources) {
+            source.cursor = Prefix.EMPTY;
+            source.reachedSiteTransitionCount = -1;
+        }
+    }
+
+    void onHead(int senderId, ChangeLogHeadDecoder head, long nowNanos) {
+        int site = NodeId.getSite(senderId);
+        if (isAcceptedSource(site, head.installationId())) {
+            Source source = sources.get(site);
+            source.leaderId = senderId;
+            source.head = new Prefix(head.count(), head.digest());
+            source.headSiteTransitionCount = head.siteTransitionCount();
+            fetchIfBehind(site, nowNanos);
+        }
+    }
+
+    void onFetch(int senderId, FetchChangesDecoder fetch) {
+        if (!group.isLeader()) {
+            return;
+        }
+        ChangeLog log = group.getLog();
+        Prefix start = Stream.of(
+                        new Prefix(fetch.cursorCount(), fetch.cursorDigest()),
+                        new Prefix(fetch.ownCount(), fetch.ownDigest()))
+                .filter(log::startsWith)
+                .max(Comparator.comparingInt(Prefix::count))
+                .orElse(Prefix.EMPTY);
+        ChangeBatchEncoder batch = sender.beginMessage(new ChangeBatchEncoder())
+                .installationId(state.getOwnInstallationId())
+                .startCount(start.count())
+                .startDigest(start.digest());
+        ChangeBatchEncoder.ChangesEncoder rows = batch.changesCount(ChangeBatchEncoder.ChangesEncoder.countMaxValue());
+        int batchBytes = node.getSettings().scaleSize(BATCH_BYTES, 256);
+        for (int index = start.count();
+                index < log.getChanges().size() && batch.encodedLength() < batchBytes;
+                index++) {
+            DirectBuffer change = log.getChanges().get(index).getBuffer();
+            rows.next().putChange(change, 0, change.capacity());
+        }
+        rows.resetCountToIndex();
+        sender.sendMessage(Address.ofControl(senderId), batch);
+    }
+
+    void onBatch(int senderId, ChangeBatchDecoder batch, long nowNanos) {
+        int site = NodeId.getSite(senderId);
+        if (!isAcceptedSource(site, batch.installationId()) || !fetchesFrom(site)) {
+            return;
+        }
+        Source source = sources.get(site);
+        Prefix start = new Prefix(batch.startCount(), batch.startDigest());
+        if (!start.equals(source.cursor) && !state.getLog().startsWith(start)) {
+            return;
+        }
+        Prefix previousCursor = source.cursor;
+        source.cursor = start;
+        for (ChangeBatchDecoder.ChangesDecoder row : batch.changes()) {
+            Change change = new Change(ControlMessage.copyField(row::wrapChange));
+            if (site == node.getSite()) {
+                state.applyChange(change);
+            } else if (!group.proposeChange(change)) {
+                return;
+            }
+            source.cursor = source.cursor.withChange(change);
+        }
+        if (!source.cursor.equals(previousCursor)) {
+            source.nextFetchNanos = nowNanos;
+            fetchIfBehind(site, nowNanos);
+        }
+    }
+
+    long poll(long nowNanos) {
+        // An import that is proposed but unapplied is missing from the head, and the writer relies on complete heads.
+        if (!group.isLeader() || group.hasUnappliedChanges()) {
+            return Loop.NO_DEADLINE;
+        }
+        Prefix head = group.getLog().getHead();
+        if (nowNanos >= nextAnnounceNanos || !head.equals(announcedHead)) {
+            announcedHead = head;
+            nextAnnounceNanos = nowNanos + ANNOUNCE_INTERVAL_NANOS;
+            ChangeLogHeadEncoder message = sender.beginMessage(new ChangeLogHeadEncoder())
+                    .installationId(state.getOwnInstallationId())
+                    .count(head.count())
+                    .digest(head.digest())
+                    .siteTransitionCount(state.countSiteTransitions());
+            node.getTopology().getNodeIds().forEach(nodeId -> sender.sendMessage(Address.ofControl(nodeId), message));
+        }
+        return nextAnnounceNanos;
+    }
+
+    private void fetchIfBehind(int site, long nowNanos) {
+        if (!fetchesFrom(site)) {
+            return;
+        }
+        Source source = sources.get(site);
+        if (source.cursor.equals(source.head) || state.getLog().startsWith(source.head)) {
+            source.cursor = source.head;
+            source.reachedSiteTransitionCount = source.headSiteTransitionCount;
+            synchronizedWithSite |= site == node.getSite();
+        } else if (nowNanos >= source.nextFetchNanos) {
+            source.nextFetchNanos = nowNanos + FETCH_TIMEOUT_NANOS;
+            Prefix ownHead = state.getLog().getHead();
+            sender.sendMessage(
+                    Address.ofControl(source.leaderId),
+                    sender.beginMessage(new FetchChangesEncoder())
+                            .cursorCount(source.cursor.count())
+                            .cursorDigest(source.cursor.digest())
+                            .ownCount(ownHead.count())
+                            .ownDigest(ownHead.digest()));
+        }
+    }
+
+    private boolean fetchesFrom(int site) {
+        return site == node.getSite() || group.isLeader();
+    }
+
+    private boolean isAcceptedSource(int site, long installationId) {
+        return site == node.getSite() || (site < sources.size() && state.isActive(site, installationId));
+    }
+
+    private Stream<Source> streamOtherActiveSites() {
+        return IntStream.range(0, sources.size())
+                .filter(site -> site != node.getSite()
+                        && !state.getData().getSiteState(site).retired())
+                .mapToObj(sources::get);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.node.control.ReferenceState.Restriction;
+import dev.mulberry.node.control.codec.AddRestrictionEncoder;
+import dev.mulberry.node.control.codec.DefineAccountsEncoder;
+import dev.mulberry.node.control.codec.DefineInstrumentsEncoder;
+import dev.mulberry.node.control.codec.FoundSiteEncoder;
+import dev.mulberry.node.control.codec.PublishDefinitionsEncoder;
+import dev.mulberry.node.control.codec.PutSettingEncoder;
+import dev.mulberry.node.control.codec.RemoveRestrictionEncoder;
+import dev.mulberry.node.control.codec.SetSiteStateEncoder;
+import dev.mulberry.protocol.Instrument;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Collects the changes of one command. An edit that would have no effect adds nothing, so commands are idempotent. */
+public final class ChangeSet {
+    /** Keeps a change within the 128 KiB of a Raft entry at the longest symbols and account names. */
+    private static final int INSTRUMENTS_PER_CHANGE = 5000;
+
+    private static final int ACCOUNTS_PER_CHANGE = 800;
+
+    private final ReferenceState state;
+    private final RandomGenerator random;
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final List<Change> changes = new ArrayList<>();
+
+    ChangeSet(ReferenceState state, RandomGenerator random) {
+        this.state = state;
+        this.random = random;
+    }
+
+    /** Returns the data that the changes will follow. It does not include them. */
+    public ReferenceData getData() {
+        return state.getData();
+    }
+
+    /** Sets {@code key}, or removes it if {@code value} is empty. Each key must have only one writing site. */
+    public void putSetting(String key, String value) {
+        if (!getData().getSettings().getOrDefault(key, "").equals(value)) {
+            endChange(beginChange(new PutSettingEncoder()).key(key).value(value));
+        }
+    }
+
+    List<Change> getChanges() {
+        return changes;
+    }
+
+    void foundSite(int site) {
+        endChange(beginChange(new FoundSiteEncoder()).site((short) site));
+    }
+
+    void defineInstruments(List<Instrument> instruments) {
+        for (List<Instrument> batch : instruments.stream()
+                .gather(Gatherers.windowFixed(INSTRUMENTS_PER_CHANGE))
+                .toList()) {
+            DefineInstrumentsEncoder encoder = beginChange(new DefineInstrumentsEncoder());
+            DefineInstrumentsEncoder.InstrumentsEncoder rows = encoder.instrumentsCount(batch.size());
+            batch.forEach(instrument -> rows.next()
+                    .instrumentId(instrument.id())
+                    .shard((short) instrument.shard())
+                    .symbol(instrument.symbol()));
+            endChange(encoder);
+        }
+    }
+
+    void defineAccounts(List<Account> accounts) {
+        Stream<Account> changed =
+                accounts.stream().filter(account -> !account.equals(getData().findAccount(account.id())));
+        for (List<Account> batch :
+                changed.gather(Gatherers.windowFixed(ACCOUNTS_PER_CHANGE)).toList()) {
+            DefineAccountsEncoder encoder = beginChange(new DefineAccountsEncoder());
+            DefineAccountsEncoder.AccountsEncoder rows = encoder.accountsCount(batch.size());
+            for (Account account : batch) {
+                rows.next()
+                        .accountId(account.id())
+                        .role(account.role().value())
+                        .maxQuantity(account.maxQuantity())
+                        .maxRequestsPerSecond(account.maxRequestsPerSecond())
+                        .name(account.name())
+                        .secretSha256(account.secretHash().sha256());
+            }
+            endChange(encoder);
+        }
+    }
+
+    void publishDefinitions() {
+        endChange(beginChange(new PublishDefinitionsEncoder()).lastChangeId(state.getLastUnpublishedChangeId()));
+    }
+
+    /** Always adds a change: a concurrent resume elsewhere removes an existing restriction, but not this one. */
+    void addRestriction(Restriction restriction) {
+        endChange(beginChange(new AddRestrictionEncoder())
+                .kind(restriction.kind())
+                .subjectId(restriction.subjectId()));
+    }
+
+    void removeRestriction(Restriction restriction) {
+        state.getChangeIds(restriction)
+                .forEach(changeId ->
+                        endChange(beginChange(new RemoveRestrictionEncoder()).addChangeId(changeId)));
+    }
+
+    void setSiteState(int site, SiteState siteState) {
+        if (siteState.equals(getData().getSiteState(site))) {
+            return;
+        }
+        List<Long> installationIds = siteState.retired() ? state.getInstallationIds(site) : List.of();
+        SetSiteStateEncoder encoder = beginChange(new SetSiteStateEncoder())
+                .site((short) site)
+                .incarnation(siteState.incarnation())
+                .retired((short) (siteState.retired() ? 1 : 0));
+        SetSiteStateEncoder.RetiredInstallationsEncoder rows =
+                encoder.retiredInstallationsCount(installationIds.size());
+        installationIds.forEach(installationId -> rows.next().installationId(installationId));
+        endChange(encoder);
+    }
+
+    private <T extends MessageEncoderFlyweight> T beginChange(T encoder) {
+        buffer.putLong(0, random.nextLong(), ByteOrder.LITTLE_ENDIAN);
+        return ControlSender.beginMessage(encoder, buffer, Change.MESSAGE_OFFSET);
+    }
+
+    private void endChange(MessageEncoderFlyweight encoder) {
+        changes.add(new Change(Arrays.copyOf(buffer.byteArray(), encoder.offset() + encoder.encodedLength())));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.mulberry.node.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.control.codec.CommandCallDecoder;
+import dev.mulberry.node.control.codec.CommandResultEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.CommandBody;
+import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The registry of operator commands. It runs each call here, or forwards it to the node that its scope names. */
+final class CommandServer {
+    static final int MAX_NAME_LENGTH = 64;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommandServer.class);
+    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(16);
+    private static final int MAX_RUNNING_COUNT = 256;
+    private static final int RETAINED_RESULT_COUNT = 256;
+
+    private record Registration(Scope scope, OperatorCommand command) {}
+
+    private record RunningCall(long callId, int source, Scope scope, CompletableFuture<byte[]> json) {}
+
+    private final Map<String, Registration> registrationsByName = new TreeMap<>();
+    private final Map<Long, RunningCall> runningCallsById = new LinkedHashMap<>();
+
+    /** Recent changes, so that a delayed copy of a halt is answered again instead of undoing the resume after it. */
+    private final LinkedHashMap<Long, RunningCall> finishedCallsById = new LinkedHashMap<>();
+
+    private final int nodeId;
+    private final ControlSender sender;
+    private final OperatorRelay relay;
+    private final ToIntFunction<Scope> leaderFinder;
+
+    CommandServer(LoopContext loop, OperatorRelay relay, ToIntFunction<Scope> leaderFinder) {
+        this.nodeId = Address.getNodeId(loop.getAddress());
+        this.sender = new ControlSender(loop);
+        this.relay = relay;
+        this.leaderFinder = leaderFinder;
+    }
+
+    void registerCommand(String name, Scope scope, OperatorCommand command) {
+        if (registrationsByName.put(name, new Registration(scope, command)) != null) {
+            throw new IllegalStateException("operator command '" + name + "' is registered twice");
+        }
+    }
+
+    void onCall(int source, CommandCallDecoder call) {
+        long callId = call.callId();
+        String name = call.command();
+        byte[] body = ControlMessage.copyField(call::wrapBody);
+        Registration registration = registrationsByName.get(name);
+        RunningCall finished = finishedCallsById.get(callId);
+        if (runningCallsById.containsKey(callId)) {
+            return;
+        }
+        if (finished != null) {
+            sendOutcome(finished);
+        } else if (registration == null) {
+            sendFailure(
+                    source,
+                    callId,
+                    new CommandException(
+                            Reason.UNKNOWN_COMMAND, "'" + name + "' is not one of " + registrationsByName.keySet()));
+        } else if (runningCallsById.size() >= MAX_RUNNING_COUNT) {
+            sendFailure(
+                    source,
+                    callId,
+                    new CommandException(Reason.OVERLOADED, MAX_RUNNING_COUNT + " commands are running"));
+        } else {
+            runningCallsById.put(
+                    callId,
+                    new RunningCall(callId, source, registration.scope(), startCall(source, name, registration, body)));
+        }
+    }
+
+    /** Answers the finished calls. A failure that is no {@link CommandException} is thrown here, and stops the node. */
+    void sendResults() {
+        for (Iterator<RunningCall> calls = runningCallsById.values().iterator(); calls.hasNext(); ) {
+            RunningCall call = calls.next();
+            if (call.json().isDone()) {
+                calls.remove();
+                if (sendOutcome(call) && call.scope() != Scope.NODE) {
+                    finishedCallsById.put(call.callId(), call);
+                }
+            }
+        }
+        while (finishedCallsById.size() > RETAINED_RESULT_COUNT) {
+            finishedCallsById.pollFirstEntry();
+        }
+    }
+
+    private CompletableFuture<byte[]> startCall(int source, String name, Registration registration, byte[] body) {
+        Scope scope = registration.scope();
+        if (scope != Scope.NODE) {
+            if (Address.getRole(source) != LoopRole.CONTROL) {
+                return relay.callCommand(() -> leaderFinder.applyAsInt(scope), name, body, FORWARD_TIMEOUT);
+            }
+            if (leaderFinder.applyAsInt(scope) != nodeId) {
+                return CompletableFuture.failedFuture(new CancellationException());
+            }
+            LOGGER.info("Running operator command {} from {}", name, NodeId.formatName(Address.getNodeId(source)));
+        }
+        List<Arguments> rows = body.length == 0
+                ? List.of(new Arguments(List.of()))
+                : CommandBody.decodeRows(body).stream().map(Arguments::new).toList();
+        try {
+            return registration.command().execute(rows).thenApply(ControlJson::encodeValue);
+        } catch (CommandException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Returns false for a call that was cancelled because this node does not lead; its caller finds the leader. */
+    private boolean sendOutcome(RunningCall call) {
+        Throwable failure = call.json()
+                .handle((_, thrown) ->
+                        Optional.ofNullable(thrown instanceof CompletionException ? thrown.getCause() : thrown))
+                .join()
+                .orElse(null);
+        switch (failure) {
+            case null ->
+                sendResult(
+                        call.source(), call.callId(), Reason.NONE, call.json().join());
+            case CommandException refusal -> sendFailure(call.source(), call.callId(), refusal);
+            case CancellationException _ -> {
+                return false;
+            }
+            default -> throw new IllegalStateException("an operator command failed", failure);
+        }
+        return true;
+    }
+
+    private void sendFailure(int destination, long callId, CommandException failure) {
+        sendResult(destination, callId, failure.getReason(), failure.getDetail().getBytes(UTF_8));
+    }
+
+    private void sendResult(int destination, long callId, Reason reason, byte[] body) {
+        sender.sendMessage(
+                destination,
+                sender.beginMessage(new CommandResultEncoder())
+                        .callId(callId)
+                        .reason(reason.value())
+                        .putBody(body, 0, body.length));
+    }
+}

@@ -1,0 +1,40 @@
+package dev.mulberry.node.control;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import dev.mulberry.protocol.Protocol;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The JSON form of command results: snake_case keys, of which a reader ignores those that it does not know. */
+public final class ControlJson {
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private ControlJson() {}
+
+    static byte[] encodeValue(Object value) {
+        try {
+            byte[] json = MAPPER.writeValueAsBytes(value);
+            if (json.length > Protocol.MAX_OPERATOR_BODY_BYTES) {
+                throw new CommandException(
+                        "the result has " + json.length + " bytes; the limit is " + Protocol.MAX_OPERATOR_BODY_BYTES);
+            }
+            return json;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static <T> T decodeValue(String json, Class<T> type) {
+        try {
+            return MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

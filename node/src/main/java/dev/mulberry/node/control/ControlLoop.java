@@ -1,0 +1,228 @@
+package dev.mulberry.node.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.control.codec.ChangeBatchDecoder;
+import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
+import dev.mulberry.node.control.codec.CommandCallDecoder;
+import dev.mulberry.node.control.codec.CommandResultDecoder;
+import dev.mulberry.node.control.codec.FetchChangesDecoder;
+import dev.mulberry.node.replica.Replica;
+import dev.mulberry.node.replica.ReplicaHost;
+import dev.mulberry.node.replica.ReplicaStatusTable;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopService;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.CommandBody;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * The node's control loop. It runs the control group, keeps the node's {@link ReferenceData} current, serves operator
+ * commands, and hosts other {@link LoopService}s. Services and commands are added while the node is constructed; after
+ * that, every method is confined to this loop.
+ */
+public final class ControlLoop implements Loop {
+    private static final String AWAIT_COMMAND = "control.await";
+    private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(3);
+
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final ReplicaHost host;
+    private final List<LoopService> services = new ArrayList<>();
+    private final ControlGroup group;
+    private final ReferenceState state;
+    private final ChangeExchange exchange;
+    private final ChangeWriter writer;
+    private final ReferencePublisher publisher;
+    private final OperatorRelay relay;
+    private final CommandServer server;
+    private final StatusCommands status;
+    private int leadershipChangeCount;
+
+    /** Loads the control group's snapshot. Blocks. */
+    public ControlLoop(NodeContext node, LoopContext loop, ReplicaHost host, ReplicaStatusTable statuses)
+            throws IOException {
+        this.node = node;
+        this.loop = loop;
+        this.host = host;
+        this.group = new ControlGroup(host);
+        this.state = new ReferenceState(node.getSite(), node.getReferenceData());
+        this.exchange = new ChangeExchange(node, loop, group, state);
+        this.writer = new ChangeWriter(node.getSite(), loop, group, state, exchange);
+        this.publisher = new ReferencePublisher(node, loop, state);
+        this.relay = new OperatorRelay(node, loop);
+        this.server = new CommandServer(
+                loop,
+                relay,
+                scope -> exchange.getLeaderId(
+                        scope == Scope.WRITER ? state.getData().getWriterSite() : node.getSite()));
+        this.status = new StatusCommands(this, node, statuses);
+        registerCommand(
+                AWAIT_COMMAND,
+                Scope.NODE,
+                rows -> publisher.awaitChange(
+                        rows.getFirst().parseArgument(0, "change id", Long::parseLong), PROPAGATION_TIMEOUT));
+        AccountCommands.registerCommands(this, node);
+        VenueCommands.registerCommands(this, node);
+    }
+
+    public void addService(LoopService service) {
+        services.add(service);
+    }
+
+    /** Returns the service that brings halts, disabled accounts and policy into {@code shard}. List it before the others. */
+    public ShardService createShardService(Shard shard) {
+        return new ShardControlService(shard, version -> publisher.setShardVersion(shard.getShardId(), version));
+    }
+
+    /** Returns this node's replica of the control group, for changes of its leader or members. */
+    public Replica getControlReplica() {
+        return group.getReplica();
+    }
+
+    public void registerCommand(String name, Scope scope, OperatorCommand command) {
+        server.registerCommand(name, scope, command);
+    }
+
+    /** Adds a value to this node's status. {@code section} runs on this loop, and its result is sent as JSON. */
+    public void addStatusSection(String name, Supplier<?> section) {
+        status.addSection(name, section);
+    }
+
+    /** Adds a source of sentences that say what is wrong on this node and what an operator should do about it. */
+    public void addProblemSource(Supplier<List<String>> source) {
+        status.addProblemSource(source);
+    }
+
+    /** Runs a {@code NODE} command on {@code nodeId}, and returns a future for its JSON result. */
+    public CompletableFuture<String> callNode(int nodeId, Duration timeout, String command, String... arguments) {
+        return relay.callCommand(() -> nodeId, command, CommandBody.encodeRows(List.of(List.of(arguments))), timeout)
+                .thenApply(json -> new String(json, UTF_8));
+    }
+
+    /**
+     * Commits an edit on this control leader, and waits briefly for every node to apply it. The future is cancelled if this
+     * node does not lead.
+     *
+     * @param edit validates against {@link ChangeSet#getData}, records its changes, and returns a summary for the operator
+     */
+    public CompletableFuture<ChangeResult> commitEdit(Scope scope, Function<ChangeSet, String> edit) {
+        CompletableFuture<String> summary = new CompletableFuture<>();
+        return writer.commitEdit(scope == Scope.WRITER, changes -> summary.complete(edit.apply(changes)))
+                .thenCompose(changeId -> callAllNodes(PROPAGATION_TIMEOUT, AWAIT_COMMAND, changeId.toString()))
+                .thenApply(results -> new ChangeResult(summary.join(), listSilentNodes(results)));
+    }
+
+    /** Registers a command that consists of one {@link #commitEdit}. */
+    void registerEdit(String name, Scope scope, BiFunction<List<Arguments>, ChangeSet, String> edit) {
+        registerCommand(name, scope, rows -> commitEdit(scope, changes -> edit.apply(rows, changes)));
+    }
+
+    /** Returns a future for the results of the nodes that answer, by node id. */
+    CompletableFuture<SortedMap<Integer, String>> callAllNodes(Duration timeout, String command, String... arguments) {
+        SortedMap<Integer, String> results = new TreeMap<>();
+        CompletableFuture<?>[] calls = node.getTopology().getNodeIds().stream()
+                .map(nodeId ->
+                        callNode(nodeId, timeout, command, arguments).thenAccept(json -> results.put(nodeId, json)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls).handle((_, _) -> results);
+    }
+
+    List<String> listSilentNodes(SortedMap<Integer, String> results) {
+        return node.getTopology().getNodeIds().stream()
+                .filter(nodeId -> !results.containsKey(nodeId))
+                .map(NodeId::formatName)
+                .toList();
+    }
+
+    @Override
+    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        int schemaId = MessageHeaders.getSchemaId(buffer, offset, length);
+        if (schemaId == ControlMessage.SCHEMA_ID) {
+            onControlMessage(source, new ControlMessage(buffer, offset, length));
+        } else if (ReplicaHost.isReplicaSchema(schemaId)) {
+            host.onMessage(source, destination, buffer, offset, length);
+        }
+        for (LoopService service : services) {
+            if (service.getSchemaId() == schemaId && schemaId != MessageHeaders.NO_SCHEMA) {
+                service.onMessage(source, destination, buffer, offset, length);
+            }
+        }
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+        host.onPeerDisconnected(nodeId);
+        services.forEach(service -> service.onPeerDisconnected(nodeId));
+    }
+
+    @Override
+    public long poll() {
+        long deadlineNanos = NO_DEADLINE;
+        for (LoopService service : services) {
+            deadlineNanos = Math.min(deadlineNanos, service.poll());
+        }
+        deadlineNanos = Math.min(deadlineNanos, host.poll());
+        followControlGroup();
+
+        long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        boolean idle = !group.hasUnappliedChanges();
+        deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos, exchange.isSynchronizedWithSite()));
+        deadlineNanos = Math.min(deadlineNanos, relay.poll());
+        server.sendResults();
+        // A change proposed after the host's poll is written by the next one.
+        return idle && group.hasUnappliedChanges() ? nowNanos : deadlineNanos;
+    }
+
+    private void onControlMessage(int source, ControlMessage message) {
+        followControlGroup();
+        int senderId = Address.getNodeId(source);
+        long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        switch (message.getTemplateId()) {
+            case ChangeLogHeadDecoder.TEMPLATE_ID ->
+                exchange.onHead(senderId, message.decode(new ChangeLogHeadDecoder()), nowNanos);
+            case FetchChangesDecoder.TEMPLATE_ID ->
+                exchange.onFetch(senderId, message.decode(new FetchChangesDecoder()));
+            case ChangeBatchDecoder.TEMPLATE_ID ->
+                exchange.onBatch(senderId, message.decode(new ChangeBatchDecoder()), nowNanos);
+            case CommandCallDecoder.TEMPLATE_ID -> server.onCall(source, message.decode(new CommandCallDecoder()));
+            case CommandResultDecoder.TEMPLATE_ID -> relay.onResult(message.decode(new CommandResultDecoder()));
+            default -> node.getCounters().getCounter("control_unknown_messages").increment();
+        }
+    }
+
+    /** Reacts to a change of leadership, and applies what the local replica has committed. */
+    private void followControlGroup() {
+        if (leadershipChangeCount != group.getLeadershipChangeCount()) {
+            leadershipChangeCount = group.getLeadershipChangeCount();
+            exchange.resetCursors();
+            writer.cancelEdits();
+        }
+        ChangeLog committed = group.getLog();
+        if (!state.getLog().startsWith(committed.getHead())) {
+            ChangeLog.Prefix applied = state.getLog().getHead();
+            committed.getChanges().stream()
+                    .skip(committed.startsWith(applied) ? applied.count() : 0)
+                    .forEach(state::applyChange);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.mulberry.node.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mulberry.node.control.codec.CommandCallEncoder;
+import dev.mulberry.node.control.codec.CommandResultDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopService;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.agrona.DirectBuffer;
+
+/** Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. */
+public final class OperatorRelay implements LoopService {
+    /** Receives exactly one of the two results. */
+    public interface Callback {
+        void onResult(byte[] json);
+
+        void onFailure(Reason reason, String detail);
+    }
+
+    /** Exceeds the timeouts of forwarding and execution, whose failures explain more. */
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MAX_CALL_COUNT = 4096;
+
+    private static final class Call {
+        final IntSupplier target;
+        final String command;
+        final byte[] body;
+        final long expiryNanos;
+        final CompletableFuture<byte[]> result = new CompletableFuture<>();
+        long nextSendNanos;
+
+        Call(IntSupplier target, String command, byte[] body, long expiryNanos) {
+            this.target = target;
+            this.command = command;
+            this.body = body;
+            this.expiryNanos = expiryNanos;
+        }
+    }
+
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final ControlSender sender;
+    private final Map<Long, Call> callsById = new LinkedHashMap<>();
+
+    public OperatorRelay(NodeContext node, LoopContext loop) {
+        this.node = node;
+        this.loop = loop;
+        this.sender = new ControlSender(loop);
+    }
+
+    /** Runs a client's command through this node's control loop. The caller has checked that the client is an operator. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
+    public void submitCommand(String command, byte[] body, Callback callback) {
+        callCommand(node::getNodeId, command, body, SUBMIT_TIMEOUT).whenComplete((json, failure) -> {
+            if (failure instanceof CommandException refusal) {
+                callback.onFailure(refusal.getReason(), refusal.getDetail());
+            } else {
+                callback.onResult(json);
+            }
+        });
+    }
+
+    /** Calls the node that {@code target} names at each attempt. The future fails only with a {@link CommandException}. */
+    CompletableFuture<byte[]> callCommand(IntSupplier target, String command, byte[] body, Duration timeout) {
+        if (body.length > Protocol.MAX_OPERATOR_BODY_BYTES || command.length() > CommandServer.MAX_NAME_LENGTH) {
+            return CompletableFuture.failedFuture(
+                    new CommandException("a command's name is limited to " + CommandServer.MAX_NAME_LENGTH
+                            + " characters and its body to " + Protocol.MAX_OPERATOR_BODY_BYTES + " bytes"));
+        }
+        if (callsById.size() >= MAX_CALL_COUNT) {
+            return CompletableFuture.failedFuture(
+                    new CommandException(Reason.OVERLOADED, MAX_CALL_COUNT + " commands are unanswered"));
+        }
+        Call call = new Call(target, command, body, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos());
+        callsById.put(loop.getRandom().nextLong(), call);
+        loop.wake();
+        return call.result;
+    }
+
+    @Override
+    public int getSchemaId() {
+        return ControlMessage.SCHEMA_ID;
+    }
+
+    @Override
+    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        ControlMessage message = new ControlMessage(buffer, offset, length);
+        if (message.getTemplateId() == CommandResultDecoder.TEMPLATE_ID) {
+            onResult(message.decode(new CommandResultDecoder()));
+        }
+    }
+
+    void onResult(CommandResultDecoder result) {
+        byte[] body = ControlMessage.copyField(result::wrapBody);
+        Reason reason = Reason.get(result.reason());
+        Call call = callsById.remove(result.callId());
+        if (call != null && reason == Reason.NONE) {
+            call.result.complete(body);
+        } else if (call != null) {
+            call.result.completeExceptionally(new CommandException(reason, new String(body, UTF_8)));
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (callsById.isEmpty()) {
+            return NO_DEADLINE;
+        }
+        long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        long deadlineNanos = NO_DEADLINE;
+        for (Map.Entry<Long, Call> entry : List.copyOf(callsById.entrySet())) {
+            Call call = entry.getValue();
+            if (nowNanos >= call.expiryNanos) {
+                callsById.remove(entry.getKey());
+                call.result.completeExceptionally(describeTimeout(call));
+                continue;
+            }
+            if (nowNanos >= call.nextSendNanos) {
+                call.nextSendNanos = nowNanos + RESEND_INTERVAL_NANOS;
+                sendCall(entry.getKey(), call);
+            }
+            deadlineNanos = Math.min(deadlineNanos, Math.min(call.nextSendNanos, call.expiryNanos));
+        }
+        return deadlineNanos;
+    }
+
+    private void sendCall(long callId, Call call) {
+        int nodeId = call.target.getAsInt();
+        if (nodeId != NodeId.NONE) {
+            sender.sendMessage(
+                    Address.ofControl(nodeId),
+                    sender.beginMessage(new CommandCallEncoder())
+                            .callId(callId)
+                            .command(call.command)
+                            .putBody(call.body, 0, call.body.length));
+        }
+    }
+
+    private static CommandException describeTimeout(Call call) {
+        int nodeId = call.target.getAsInt();
+        return nodeId == NodeId.NONE
+                ? new CommandException(
+                        Reason.UNAVAILABLE, "the site that runs '" + call.command + "' has no reachable control leader")
+                : new CommandException(
+                        Reason.OUTCOME_UNKNOWN,
+                        "node " + NodeId.formatName(nodeId) + " did not answer '" + call.command
+                                + "'; it is safe to repeat");
+    }
+}

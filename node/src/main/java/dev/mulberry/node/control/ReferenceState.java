@@ -1,0 +1,202 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.FoundSiteDecoder;
+import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
+import dev.mulberry.node.control.codec.PutSettingDecoder;
+import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
+import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.control.codec.SetSiteStateDecoder;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Derives {@link ReferenceData} from changes. Any causal order of the same changes gives the same data:
+ *
+ * <ul>
+ *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
+ *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
+ *   <li>A site's state only advances.
+ * </ul>
+ *
+ * <p>A definition takes effect only after a second site holds it. Otherwise an id could reach the shards, be lost with the
+ * writing site, and then be assigned to another name.
+ */
+final class ReferenceState {
+    /** A halt of the venue or an instrument, or a disabled account. */
+    record Restriction(RestrictionKind kind, int subjectId) {}
+
+    private record Definition(long changeId, UnaryOperator<ReferenceData> edit) {}
+
+    private final ChangeLog log = new ChangeLog();
+    private final Deque<Definition> unpublishedDefinitions = new ArrayDeque<>();
+    private final Map<Long, Restriction> restrictionsByChangeId = new LinkedHashMap<>();
+    private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
+    private final LongHashSet retiredInstallationIds = new LongHashSet();
+    private final int ownSite;
+    private ReferenceData data;
+
+    ReferenceState(int ownSite, ReferenceData initialData) {
+        this.ownSite = ownSite;
+        this.data = initialData;
+    }
+
+    ChangeLog getLog() {
+        return log;
+    }
+
+    ReferenceData getData() {
+        return data;
+    }
+
+    /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
+    long getOwnInstallationId() {
+        return log.getChanges().getFirst().getId();
+    }
+
+    boolean isActive(int site, long installationId) {
+        return !data.getSiteState(site).retired() && !retiredInstallationIds.contains(installationId);
+    }
+
+    int countSiteTransitions() {
+        return IntStream.range(0, data.getSiteCount())
+                .map(site -> data.getSiteState(site).countTransitions())
+                .sum();
+    }
+
+    boolean hasUnpublishedDefinitions() {
+        return !unpublishedDefinitions.isEmpty();
+    }
+
+    long getLastUnpublishedChangeId() {
+        return unpublishedDefinitions.getLast().changeId();
+    }
+
+    List<Long> getChangeIds(Restriction restriction) {
+        return findKeys(restrictionsByChangeId, restriction);
+    }
+
+    List<Long> getInstallationIds(int site) {
+        return findKeys(sitesByInstallationId, site);
+    }
+
+    /** Applies {@code change} unless it has been applied before. */
+    void applyChange(Change change) {
+        if (!log.appendChange(change)) {
+            return;
+        }
+        DirectBuffer buffer = change.getBuffer();
+        ControlMessage message =
+                new ControlMessage(buffer, Change.MESSAGE_OFFSET, buffer.capacity() - Change.MESSAGE_OFFSET);
+        switch (message.getTemplateId()) {
+            case FoundSiteDecoder.TEMPLATE_ID ->
+                sitesByInstallationId.put(change.getId(), (int)
+                        message.decode(new FoundSiteDecoder()).site());
+            case DefineInstrumentsDecoder.TEMPLATE_ID ->
+                unpublishedDefinitions.add(
+                        new Definition(change.getId(), current -> current.withInstruments(decodeInstruments(message))));
+            case DefineAccountsDecoder.TEMPLATE_ID ->
+                unpublishedDefinitions.add(
+                        new Definition(change.getId(), current -> current.withAccounts(decodeAccounts(message))));
+            case PublishDefinitionsDecoder.TEMPLATE_ID ->
+                publishDefinitions(
+                        message.decode(new PublishDefinitionsDecoder()).lastChangeId());
+            case AddRestrictionDecoder.TEMPLATE_ID -> {
+                AddRestrictionDecoder added = message.decode(new AddRestrictionDecoder());
+                Restriction restriction = new Restriction(added.kind(), added.subjectId());
+                restrictionsByChangeId.put(change.getId(), restriction);
+                setRestricted(restriction, true);
+            }
+            case RemoveRestrictionDecoder.TEMPLATE_ID -> {
+                Restriction removed = restrictionsByChangeId.remove(
+                        message.decode(new RemoveRestrictionDecoder()).addChangeId());
+                if (removed != null) {
+                    setRestricted(removed, restrictionsByChangeId.containsValue(removed));
+                }
+            }
+            case PutSettingDecoder.TEMPLATE_ID -> {
+                PutSettingDecoder setting = message.decode(new PutSettingDecoder());
+                data = data.withSetting(setting.key(), setting.value());
+            }
+            case SetSiteStateDecoder.TEMPLATE_ID -> advanceSiteState(message.decode(new SetSiteStateDecoder()));
+            default ->
+                throw new IllegalStateException(
+                        "control change " + change.getId() + " has unknown templateId " + message.getTemplateId());
+        }
+        data = data.withVersion(log.getHead().count());
+    }
+
+    private void publishDefinitions(long lastChangeId) {
+        while (unpublishedDefinitions.stream().anyMatch(definition -> definition.changeId() == lastChangeId)) {
+            data = unpublishedDefinitions.remove().edit().apply(data);
+        }
+    }
+
+    private void setRestricted(Restriction restriction, boolean restricted) {
+        data = switch (restriction.kind()) {
+            case VENUE_HALT -> data.withVenueHalted(restricted);
+            case INSTRUMENT_HALT -> data.withInstrumentHalted(restriction.subjectId(), restricted);
+            case ACCOUNT_DISABLE -> data.withAccountDisabled(restriction.subjectId(), restricted);
+            default -> throw new IllegalStateException("unknown restriction " + restriction);
+        };
+    }
+
+    private void advanceSiteState(SetSiteStateDecoder order) {
+        int site = order.site();
+        if (site == ownSite && data.isOwnInstallationRetired()) {
+            // Later orders for this site concern its replacement.
+            return;
+        }
+        SiteState state = new SiteState(order.incarnation(), order.retired() != 0);
+        if (state.countTransitions() > data.getSiteState(site).countTransitions()) {
+            data = data.withSiteState(site, state);
+        }
+        order.retiredInstallations().forEach(row -> retiredInstallationIds.add(row.installationId()));
+        if (retiredInstallationIds.contains(getOwnInstallationId())) {
+            data = data.withOwnInstallationRetired();
+        }
+    }
+
+    private static List<Instrument> decodeInstruments(ControlMessage message) {
+        List<Instrument> instruments = new ArrayList<>();
+        for (DefineInstrumentsDecoder.InstrumentsDecoder row :
+                message.decode(new DefineInstrumentsDecoder()).instruments()) {
+            instruments.add(new Instrument(row.instrumentId(), row.symbol(), row.shard()));
+        }
+        return instruments;
+    }
+
+    private static List<Account> decodeAccounts(ControlMessage message) {
+        List<Account> accounts = new ArrayList<>();
+        for (DefineAccountsDecoder.AccountsDecoder row :
+                message.decode(new DefineAccountsDecoder()).accounts()) {
+            accounts.add(new Account(
+                    row.accountId(),
+                    row.name(),
+                    AccountRole.get(row.role()),
+                    new SecretHash(row.secretSha256()),
+                    row.maxQuantity(),
+                    row.maxRequestsPerSecond()));
+        }
+        return accounts;
+    }
+
+    private static <V> List<Long> findKeys(Map<Long, V> map, V value) {
+        return map.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(value))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}

@@ -1,0 +1,101 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.Protocol;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * On a shard's leader, proposes the difference between the node's reference data and the engine's halts, disabled accounts
+ * and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a newer one.
+ */
+final class ShardControlService implements ShardService {
+    /** Covers a dropped notice from the control loop. */
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Shard shard;
+    private final LongConsumer appliedVersionConsumer;
+    private final CommandWriter commands = new CommandWriter();
+    private long proposedVersion;
+
+    ShardControlService(Shard shard, LongConsumer appliedVersionConsumer) {
+        this.shard = shard;
+        this.appliedVersionConsumer = appliedVersionConsumer;
+    }
+
+    @Override
+    public int getSchemaId() {
+        return ControlMessage.SCHEMA_ID;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        proposedVersion = 0;
+        appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        if (!shard.isLeader()) {
+            return Loop.NO_DEADLINE;
+        }
+        ReferenceData data = shard.getNodeContext().getReferenceData();
+        long appliedVersion = shard.getEngine().getControlVersion();
+        appliedVersionConsumer.accept(appliedVersion);
+        // The difference is taken against applied state, so the previous one must have been applied.
+        if (data.getVersion() > appliedVersion && appliedVersion >= proposedVersion) {
+            proposedVersion = data.getVersion();
+            proposeDifference(data, shard.getEngine());
+        }
+        // A common grid lets all shards of a loop share one wake-up.
+        return (nowNanos / CHECK_INTERVAL_NANOS + 1) * CHECK_INTERVAL_NANOS;
+    }
+
+    private void proposeDifference(ReferenceData data, ShardEngine engine) {
+        long version = data.getVersion();
+        if (data.isVenueHalted() != engine.isHalted(Protocol.ALL_INSTRUMENTS)) {
+            proposeCommand(commands.writeHalt(version, Protocol.ALL_INSTRUMENTS, data.isVenueHalted()));
+        }
+        IntStream haltedHere = data.getHaltedInstrumentIds()
+                .filter(instrumentId -> data.getInstruments().get(instrumentId).shard() == shard.getShardId());
+        findDifferences(haltedHere, engine.getHaltedInstrumentIds())
+                .forEach((instrumentId, halted) -> proposeCommand(commands.writeHalt(version, instrumentId, halted)));
+        findDifferences(data.getDisabledAccountIds(), engine.getDisabledAccountIds())
+                .forEach((accountId, disabled) ->
+                        proposeCommand(commands.writeDisableAccount(version, accountId, disabled)));
+        PolicySettings policy = PolicyKeys.readPolicy(data.getSettings(), engine.getPolicySettings());
+        if (!policy.equals(engine.getPolicySettings())) {
+            proposeCommand(commands.writePolicy(
+                    version,
+                    policy.policy(),
+                    policy.disabledFeatures(),
+                    policy.parkPercent(),
+                    policy.parkIdleMillis()));
+        }
+        proposeCommand(commands.writeControlVersion(version));
+    }
+
+    /** Maps each id that only one of the two sets has to whether it is expected. */
+    private static Map<Integer, Boolean> findDifferences(IntStream expectedIds, int[] actualIds) {
+        Map<Integer, Boolean> differences = new TreeMap<>();
+        expectedIds.forEach(id -> differences.put(id, true));
+        for (int id : actualIds) {
+            if (differences.remove(id) == null) {
+                differences.put(id, false);
+            }
+        }
+        return differences;
+    }
+
+    private void proposeCommand(int length) {
+        shard.propose(commands.getBuffer(), 0, length);
+    }
+}

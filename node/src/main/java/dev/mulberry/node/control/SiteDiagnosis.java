@@ -1,0 +1,117 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.clock.ReferenceSource;
+import dev.mulberry.node.control.NodeStatus.ReplicaRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Turns the statuses of one site's nodes into sentences that tell an operator what is wrong and what to do. */
+final class SiteDiagnosis {
+    private final String site;
+    private final int shardCount;
+    private final List<NodeStatus> nodes;
+    private final List<String> unreachableNodes;
+
+    SiteDiagnosis(String site, int shardCount, List<NodeStatus> allNodes, List<String> allUnreachableNodes) {
+        this.site = site;
+        this.shardCount = shardCount;
+        this.nodes =
+                allNodes.stream().filter(node -> node.node().startsWith(site)).toList();
+        this.unreachableNodes = allUnreachableNodes.stream()
+                .filter(name -> name.startsWith(site))
+                .toList();
+    }
+
+    int countServingShards() {
+        return (int) nodes.stream()
+                .filter(node -> node.clock().mayStamp())
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.leader() && !replica.awaitingRollbackCheck() && replica.group() < shardCount)
+                .mapToInt(ReplicaRow::group)
+                .distinct()
+                .count();
+    }
+
+    List<String> listProblems(SiteState state) {
+        if (state.retired()) {
+            return List.of("Site " + site + " is retired. To replace it, run `mulberry site join " + site
+                    + "` and start its nodes on new data directories.");
+        }
+        if (nodes.isEmpty()) {
+            return List.of("Site " + site
+                    + " does not answer, so its share of quota is stranded. Restore it or, only if it is lost for good, run `mulberry site retire "
+                    + site + "`.");
+        }
+        List<String> problems = new ArrayList<>();
+        int stalledCount = shardCount - countServingShards();
+        if (stalledCount > 0) {
+            problems.add("Site " + site + " takes no orders on " + stalledCount + " of " + shardCount + " shards.");
+        }
+        unreachableNodes.forEach(name -> problems.add(name + " does not answer. Start it, or check its network."));
+        for (NodeStatus node : nodes) {
+            listNodeProblems(node).forEach(problem -> problems.add(node.node() + ": " + problem));
+        }
+        return problems;
+    }
+
+    private static List<String> listNodeProblems(NodeStatus node) {
+        List<String> problems = new ArrayList<>();
+        if (node.clock().source() == ReferenceSource.NONE) {
+            problems.add("it has no reference time and stamps nothing. Check its links to the other nodes or to NTP.");
+        } else if (!node.clock().mayStamp()) {
+            problems.add("its clock is "
+                    + TimeUnit.NANOSECONDS.toMillis(node.clock().offsetNanos()) + " ms off, with an uncertainty of "
+                    + TimeUnit.NANOSECONDS.toMillis(node.clock().uncertaintyNanos())
+                    + " ms, so it stamps nothing. Correct the clock; the node then resumes by itself.");
+        }
+        if (node.diskNearlyFull()) {
+            problems.add(
+                    "its disk is nearly full, and the remaining space is reserved for cancels. Free or add space.");
+        }
+        if (node.referenceDataVersion() == 0) {
+            problems.add("it admits no trader or dealer until the site's control group has a leader.");
+        }
+        Map<String, Long> groupCountsByWait = node.replicas().stream()
+                .flatMap(replica -> describeWait(node.node(), replica).stream())
+                .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
+        groupCountsByWait.forEach((wait, groupCount) -> problems.add(groupCount + " of its replicas " + wait));
+        problems.addAll(node.problems());
+        return problems;
+    }
+
+    private static Optional<String> describeWait(String name, ReplicaRow replica) {
+        if (replica.awaitingRollbackCheck()) {
+            return Optional.of(
+                    "take only cancels until the other sites confirm that this site was not rolled back. Restore the links, or retire a lost site.");
+        }
+        if (replica.caughtUp()) {
+            return Optional.empty();
+        }
+        String attestCommand = "`mulberry node attest " + name + "`";
+        return Optional.of(
+                switch (replica.waitReason()) {
+                    case RECOVERY_ANSWERS ->
+                        "restarted and wait for " + String.join(" and ", replica.awaitedNodes())
+                                + ". Start the missing nodes."
+                                + (replica.logLost()
+                                        ? ""
+                                        : " If they are lost, and this disk is certainly no old copy, run "
+                                                + attestCommand + ".");
+                    case ATTESTATION ->
+                        "cannot recover, because most members lost their logs. Retire the site, or accept the loss of data with "
+                                + attestCommand + ".";
+                    case DIVERGED ->
+                        "contradict their leader. Stop the node, empty its data directory and start it again.";
+                    case CONTACT, ELECTION ->
+                        "know no leader. If this lasts, check that most nodes of the site are running and connected.";
+                    case NONE, CATCH_UP, SNAPSHOT, LOG_REPLAY ->
+                        "are catching up. Do not stop another node of the site until they finish.";
+                });
+    }
+}

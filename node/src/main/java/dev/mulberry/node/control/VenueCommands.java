@@ -1,0 +1,142 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.control.ReferenceState.Restriction;
+import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The operator commands for instruments, halts, quota policy and sites. */
+final class VenueCommands {
+    private static final int MAX_SETTING_LENGTH = 64;
+
+    private VenueCommands() {}
+
+    static void registerCommands(ControlLoop control, NodeContext node) {
+        int shardCount = node.getTopology().getShardCount();
+        control.registerEdit(
+                "instruments.load", Scope.WRITER, (rows, changes) -> loadInstruments(rows, changes, shardCount));
+        control.registerEdit(
+                "halt",
+                Scope.SITE_LEADER,
+                (rows, changes) -> haltTrading(rows.getFirst().getText(0), changes));
+        control.registerEdit(
+                "resume",
+                Scope.SITE_LEADER,
+                (rows, changes) -> resumeTrading(rows.getFirst().getText(0), changes));
+        control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
+        control.registerEdit(
+                "site.retire",
+                Scope.SITE_LEADER,
+                (rows, changes) -> retireSite(parseOtherSite(rows.getFirst(), node), changes));
+        control.registerEdit(
+                "site.join",
+                Scope.SITE_LEADER,
+                (rows, changes) -> joinSite(parseOtherSite(rows.getFirst(), node), changes));
+    }
+
+    private static String loadInstruments(List<Arguments> rows, ChangeSet changes, int shardCount) {
+        ReferenceData data = changes.getData();
+        Map<String, Instrument> createdBySymbol = new LinkedHashMap<>();
+        for (Arguments row : rows) {
+            String symbol = row.getText(0);
+            if (!Instrument.isValidSymbol(symbol)) {
+                throw new CommandException(Instrument.describeInvalidSymbol(symbol));
+            }
+            if (data.findInstrument(symbol) == null) {
+                int instrumentId = data.getInstruments().size() + createdBySymbol.size();
+                createdBySymbol.putIfAbsent(symbol, new Instrument(instrumentId, symbol, instrumentId % shardCount));
+            }
+        }
+        changes.defineInstruments(List.copyOf(createdBySymbol.values()));
+        return "created " + createdBySymbol.size() + " instruments; " + (rows.size() - createdBySymbol.size())
+                + " existed";
+    }
+
+    private static String haltTrading(String symbol, ChangeSet changes) {
+        changes.addRestriction(parseHalt(symbol, changes.getData()));
+        return "halted " + (symbol.isEmpty() ? "the venue" : symbol);
+    }
+
+    private static String resumeTrading(String symbol, ChangeSet changes) {
+        ReferenceData data = changes.getData();
+        changes.removeRestriction(parseHalt(symbol, data));
+        if (symbol.isEmpty()) {
+            return "resumed the venue; " + data.getHaltedInstrumentIds().count()
+                    + " instruments are halted individually";
+        }
+        return "resumed " + symbol + (data.isVenueHalted() ? ", but the whole venue is still halted" : "");
+    }
+
+    private static Restriction parseHalt(String symbol, ReferenceData data) {
+        if (symbol.isEmpty()) {
+            return new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS);
+        }
+        Instrument instrument = data.findInstrument(symbol);
+        if (instrument == null) {
+            throw new CommandException(Reason.UNKNOWN_INSTRUMENT, "there is no instrument '" + symbol + "'");
+        }
+        return new Restriction(RestrictionKind.INSTRUMENT_HALT, instrument.id());
+    }
+
+    /** Rows are key and value. */
+    private static String setPolicy(List<Arguments> rows, ChangeSet changes) {
+        Map<String, String> settings = new TreeMap<>(changes.getData().getSettings());
+        for (Arguments row : rows) {
+            String value = row.getText(1);
+            if (!PolicyKeys.NAMES.contains(row.getText(0)) || value.isEmpty() || value.length() > MAX_SETTING_LENGTH) {
+                throw new CommandException(
+                        "expected one of " + PolicyKeys.NAMES + " and its value, not " + row.values());
+            }
+            settings.put(row.getText(0), value);
+        }
+        PolicySettings policy = PolicyKeys.readPolicy(settings, PolicySettings.DEFAULT);
+        settings.forEach(changes::putSetting);
+        return "applied " + policy;
+    }
+
+    private static String retireSite(int site, ChangeSet changes) {
+        ReferenceData data = changes.getData();
+        for (int other = 0; other < data.getSiteCount(); other++) {
+            if (other != site && data.getSiteState(other).retired()) {
+                throw new CommandException("site " + NodeId.formatSiteName(other)
+                        + " is retired; join its replacement before retiring another");
+            }
+        }
+        int incarnation = data.getSiteState(site).incarnation();
+        changes.setSiteState(site, new SiteState(incarnation, true));
+        return "retired incarnation " + incarnation + " of site " + NodeId.formatSiteName(site);
+    }
+
+    private static String joinSite(int site, ChangeSet changes) {
+        SiteState current = changes.getData().getSiteState(site);
+        if (current.equals(SiteState.INITIAL)) {
+            throw new CommandException(
+                    "site " + NodeId.formatSiteName(site) + " is active; retire it before joining a replacement");
+        }
+        int incarnation = current.incarnation() + (current.retired() ? 1 : 0);
+        changes.setSiteState(site, new SiteState(incarnation, false));
+        return "site " + NodeId.formatSiteName(site) + " joins as incarnation " + incarnation;
+    }
+
+    private static int parseOtherSite(Arguments arguments, NodeContext node) {
+        int site = arguments.getSite(0);
+        if (site >= node.getTopology().getSiteCount()) {
+            throw new CommandException("the cluster has no site " + NodeId.formatSiteName(site));
+        }
+        if (site == node.getSite()
+                || node.getReferenceData().getSiteState(node.getSite()).retired()) {
+            throw new CommandException(
+                    "connect to an active site other than " + NodeId.formatSiteName(site) + " to retire or join it");
+        }
+        return site;
+    }
+}

@@ -1,0 +1,123 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.control.codec" id="8"
+                   version="1" byteOrder="littleEndian"
+                   description="Changes to reference data, their exchange, and operator commands between nodes">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="varText">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <composite name="varBytes">
+      <type name="length" primitiveType="uint32" maxValue="1048576"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <enum name="RestrictionKind" encodingType="uint8">
+      <validValue name="VENUE_HALT">0</validValue>
+      <validValue name="INSTRUMENT_HALT">1</validValue>
+      <validValue name="ACCOUNT_DISABLE">2</validValue>
+    </enum>
+  </types>
+
+  <!-- Changes. In a Raft entry, a snapshot or a ChangeBatch, each follows its random int64 id. -->
+
+  <sbe:message name="FoundSite" id="1" description="A control group's first change; its id names the installation">
+    <field name="site" id="1" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="DefineInstruments" id="2" description="Takes effect with PublishDefinitions">
+    <group name="instruments" id="1">
+      <field name="instrumentId" id="2" type="int32"/>
+      <field name="shard" id="3" type="uint8"/>
+      <data name="symbol" id="4" type="varText"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="DefineAccounts" id="3" description="Creates or replaces; takes effect with PublishDefinitions">
+    <group name="accounts" id="1">
+      <field name="accountId" id="2" type="int32"/>
+      <field name="role" id="3" type="uint8" description="The client protocol's AccountRole"/>
+      <field name="maxQuantity" id="4" type="int64"/>
+      <field name="maxRequestsPerSecond" id="5" type="int32"/>
+      <data name="name" id="6" type="varText"/>
+      <data name="secretSha256" id="7" type="varText"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="PublishDefinitions" id="4" description="A second site holds the definitions up to this one">
+    <field name="lastChangeId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="AddRestriction" id="5">
+    <field name="kind" id="1" type="RestrictionKind"/>
+    <field name="subjectId" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="RemoveRestriction" id="6" description="Reverses one AddRestriction">
+    <field name="addChangeId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="PutSetting" id="7">
+    <data name="key" id="1" type="varText"/>
+    <data name="value" id="2" type="varText"/>
+  </sbe:message>
+
+  <sbe:message name="SetSiteState" id="8">
+    <field name="site" id="1" type="uint8"/>
+    <field name="incarnation" id="2" type="int32"/>
+    <field name="retired" id="3" type="uint8"/>
+    <group name="retiredInstallations" id="4">
+      <field name="installationId" id="5" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
+
+  <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">
+    <field name="installationId" id="1" type="int64"/>
+    <field name="count" id="2" type="int32"/>
+    <field name="digest" id="3" type="int64"/>
+    <field name="siteTransitionCount" id="4" type="int32" description="The retire and join orders that the log holds"/>
+  </sbe:message>
+
+  <sbe:message name="FetchChanges" id="21" description="Names two sets that the requester holds">
+    <field name="cursorCount" id="1" type="int32"/>
+    <field name="cursorDigest" id="2" type="int64"/>
+    <field name="ownCount" id="3" type="int32"/>
+    <field name="ownDigest" id="4" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="ChangeBatch" id="22" description="The changes that follow a prefix of the sender's log">
+    <field name="installationId" id="1" type="int64"/>
+    <field name="startCount" id="2" type="int32"/>
+    <field name="startDigest" id="3" type="int64"/>
+    <group name="changes" id="4">
+      <data name="change" id="5" type="varBytes"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="ReferenceDataChanged" id="23" description="From a control loop to the shards of its own node"/>
+
+  <!-- Operator commands. -->
+
+  <sbe:message name="CommandCall" id="30">
+    <field name="callId" id="1" type="int64"/>
+    <data name="command" id="2" type="varText"/>
+    <data name="body" id="3" type="varBytes"/>
+  </sbe:message>
+
+  <sbe:message name="CommandResult" id="31">
+    <field name="callId" id="1" type="int64"/>
+    <field name="reason" id="2" type="uint8" description="The client protocol's Reason; NONE on success"/>
+    <data name="body" id="3" type="varBytes" description="JSON on success, otherwise the explanation"/>
+  </sbe:message>
+</sbe:messageSchema>
