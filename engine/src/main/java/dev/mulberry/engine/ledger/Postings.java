@@ -131,10 +131,21 @@ public final class Postings extends RequestRows {
         return (table.getInt(posting, FLAGS) & flags) != 0;
     }
 
-    /** Returns the final filled quantity of a recently closed posting, or {@code Protocol.UNKNOWN_QUANTITY}. */
-    public long findClosedTotal(int accountId, long requestId, int instrumentId) {
-        long total = closedTotals.find(packIds(accountId, instrumentId), requestId);
-        return total == RecentTable.ABSENT ? Protocol.UNKNOWN_QUANTITY : total;
+    /**
+     * Returns the final filled quantity of a recently closed posting, or {@code Protocol.UNKNOWN_QUANTITY}.
+     *
+     * @param postingSite a site, or {@link Event#UNKNOWN_SITE} for any
+     */
+    public long findClosedTotal(int accountId, long requestId, int instrumentId, int postingSite) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (site == postingSite || postingSite == Event.UNKNOWN_SITE) {
+                long total = closedTotals.find(packIds(accountId, instrumentId) * MAX_SITE_COUNT + site, requestId);
+                if (total != RecentTable.ABSENT) {
+                    return total;
+                }
+            }
+        }
+        return Protocol.UNKNOWN_QUANTITY;
     }
 
     public boolean hasQueuedReview() {
@@ -181,7 +192,11 @@ public final class Postings extends RequestRows {
     }
 
     void delete(int posting, long filledQuantity) {
-        closedTotals.append(getFirstKey(posting), getRequestId(posting), filledQuantity, 0);
+        closedTotals.append(
+                getFirstKey(posting) * MAX_SITE_COUNT + getPostingSite(posting),
+                getRequestId(posting),
+                filledQuantity,
+                0);
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(getBook(posting), -1);
         }

@@ -12,14 +12,13 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Reason;
 
 /**
  * Takes each order from its first match to its end: it expires at once, queues while quota is gathered, or rests.
  *
- * <p>A waiting order's timer is set while its request is outstanding. When it fires, a queued order asks again or
- * expires. A resting order asks again only if its book was replenished meanwhile, so that an idle venue falls silent.
+ * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if
+ * quota is still obtainable, because a donor that withheld it does not say so. Otherwise a queued order expires.
  */
 public final class OrderQueue {
     /** The most waiting orders that one step fills, and the most that it passes over. */
@@ -37,9 +36,6 @@ public final class OrderQueue {
     private final Donor donor;
     private final Parker parker;
 
-    /** By book: the shard time of its last replenishment. */
-    private final Table replenishedNanos;
-
     private final Order waitingOrder = new Order();
 
     public OrderQueue(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
@@ -51,7 +47,6 @@ public final class OrderQueue {
         gatherer = new Gatherer(state, log, policies, mover);
         donor = new Donor(state, orders, gatherer, mover);
         parker = new Parker(state, mover);
-        replenishedNanos = state.store().createTable(1);
     }
 
     /** Runs a new, valid order. */
@@ -100,7 +95,6 @@ public final class OrderQueue {
     private void reviewBook(int book) {
         if (orders.findBest(book) != NO_ROW
                 && !state.controls().isHalted(state.books().getInstrumentId(book))) {
-            replenishedNanos.set(book, 0, state.clock().getShardTimeNanos());
             matchWaitingOrders(book);
             if (orders.hasRestingOrders(book)) {
                 gatherForRestingOrders(book);
@@ -152,13 +146,10 @@ public final class OrderQueue {
     }
 
     private void fireTimer(int row) {
-        long requestNanos = orders.getNextTimerNanos() - getRetryNanos();
         Order order = orders.load(row, waitingOrder);
         orders.setTimer(row, WaitingOrders.NEVER);
         if (order.isDay()) {
-            if (replenishedNanos.get(order.getBook(), 0) > requestNanos) {
-                gatherIfObtainable(row, order);
-            }
+            gatherIfObtainable(row, order);
         } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row) || !gatherIfObtainable(row, order)) {
             orders.remove(row);
             logExpiry(order);

@@ -132,6 +132,7 @@ public final class QuotaMover {
                     || !hasRoomFor(posting)) {
                 flush();
             }
+            escrow.applyTransitions(posting);
             long available = type == EventType.RELEASE
                     ? escrow.getReleasableReserve(posting)
                     : escrow.getSpendableShare(posting);

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -23,6 +24,7 @@ import dev.mulberry.protocol.Reason;
  */
 final class Amends {
     private final Postings postings;
+    private final Membership membership;
     private final Escrow escrow;
     private final PendingRequests pending;
     private final EventLog log;
@@ -32,6 +34,7 @@ final class Amends {
 
     Amends(ShardState state, EventLog log) {
         postings = state.postings();
+        membership = state.membership();
         escrow = state.escrow();
         pending = state.pending();
         this.log = log;
@@ -44,7 +47,8 @@ final class Amends {
         Reason reason = rules.checkAmend(amend);
         int posting = postings.findFirst(amend.accountId, amend.targetRequestId, amend.instrumentId);
         if (reason == Reason.NONE && posting == NO_ROW) {
-            boolean closed = postings.findClosedTotal(amend.accountId, amend.targetRequestId, amend.instrumentId)
+            boolean closed = postings.findClosedTotal(
+                            amend.accountId, amend.targetRequestId, amend.instrumentId, Event.UNKNOWN_SITE)
                     != Protocol.UNKNOWN_QUANTITY;
             reason = closed ? Reason.TARGET_CLOSED : Reason.UNKNOWN_TARGET;
         }
@@ -68,9 +72,10 @@ final class Amends {
             rejectReduction(row, amend, Reason.TARGET_CLOSED);
             return;
         }
-        int frozenSites = pending.getAcknowledgingSites(row);
+        // The other survivor may already have put a retired site's share in doubt.
+        int frozenSites = pending.getAcknowledgingSites(row) & membership.getActiveSites();
         if (escrow.hasUndecidedMove(posting) || !tryAmendTotal(amend, posting, frozenSites)) {
-            pending.awaitAcknowledgements(row, findHoldingSites(posting) & ~frozenSites);
+            pending.awaitAcknowledgements(row, findHoldingSites(posting) & ~pending.getAcknowledgingSites(row));
         }
     }
 

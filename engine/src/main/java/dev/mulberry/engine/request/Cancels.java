@@ -121,7 +121,7 @@ final class Cancels {
         } else if (pending.isTombstone(row) && pending.isAnswered(row)) {
             log.append(cancel.beginAnswer(log, EventType.TOMBSTONE_REMOVED, postingSite));
         } else {
-            long total = findClosedTotal(cancel);
+            long total = findClosedTotal(cancel, postingSite);
             boolean neverSeen = pending.isTombstone(row) && total == Protocol.UNKNOWN_QUANTITY;
             logCancelled(cancel, postingSite, total, neverSeen ? Reason.UNKNOWN_TARGET : Reason.TARGET_CLOSED);
         }
@@ -129,7 +129,7 @@ final class Cancels {
 
     /** A tombstone raises the account's id floor in the end, so it may not name an id that the account has yet to use. */
     private void cancelAbsentTarget(Request cancel) {
-        long total = findClosedTotal(cancel);
+        long total = findClosedTotal(cancel, Event.UNKNOWN_SITE);
         boolean ranHere = cancel.targetRequestId != cancel.requestId
                 && state.requests().findFirstEventIndex(cancel.accountId, cancel.targetRequestId, cancel.instrumentId)
                         > 0;
@@ -176,8 +176,8 @@ final class Cancels {
         return postings.findFirst(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
     }
 
-    private long findClosedTotal(Request cancel) {
-        return postings.findClosedTotal(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
+    private long findClosedTotal(Request cancel, int postingSite) {
+        return postings.findClosedTotal(cancel.accountId, cancel.targetRequestId, cancel.instrumentId, postingSite);
     }
 
     private void logCancelled(Request cancel, int postingSite, long filled, Reason reason) {

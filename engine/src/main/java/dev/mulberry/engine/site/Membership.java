@@ -54,6 +54,14 @@ public final class Membership {
         return site < siteCount && !isRetired(site, getIncarnation(site));
     }
 
+    public int getActiveSites() {
+        int activeSites = Sites.EMPTY_SET;
+        for (int site = 0; site < siteCount; site++) {
+            activeSites |= isActive(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        return activeSites;
+    }
+
     /** Returns whether the site's log is closed and no replacement has joined. */
     public boolean isClosed(int site) {
         return sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site);

@@ -1,0 +1,71 @@
+package dev.mulberry.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RandomVenueTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("seedCount", 200);
+
+    @Test
+    void conservesQuotaAndConvergesUnderRandomFaults() {
+        Set<EventType> reachedTypes = EnumSet.noneOf(EventType.class);
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+            try {
+                reachedTypes.addAll(new RandomVenueRun(seed).run());
+            } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError(
+                        "replay with: mvn -pl engine -am test -Dtest=RandomVenueTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -DfirstSeed="
+                                + seed,
+                        failure);
+            }
+        }
+        if (SEED_COUNT >= 200) {
+            assertThat(reachedTypes).containsExactlyInAnyOrder(EventType.values());
+        }
+    }
+
+    @Test
+    void checkerCatchesPlantedOversell() {
+        PromiseChecker checker = createCheckerWithPosting();
+        checker.checkEvent(0, createEvent(EventType.FILL, 6));
+
+        assertThatThrownBy(() -> checker.checkEvent(1, createEvent(EventType.FILL, 5)))
+                .hasMessageContaining("oversold");
+    }
+
+    @Test
+    void checkerCatchesPlantedFillAfterFinalCancel() {
+        PromiseChecker checker = createCheckerWithPosting();
+        checker.checkEvent(0, createEvent(EventType.CANCELLED, 0));
+
+        assertThatThrownBy(() -> checker.checkEvent(1, createEvent(EventType.FILL, 1)))
+                .hasMessageContaining("after the final cancel");
+    }
+
+    @Test
+    void checkerCatchesLostFillThatWasNotReportedInDoubt() {
+        PromiseChecker checker = createCheckerWithPosting();
+        checker.recordLostEvent(2, createEvent(EventType.FILL, 3));
+        checker.checkEvent(0, createEvent(EventType.IN_DOUBT, 2));
+
+        assertThatThrownBy(checker::checkLostFills).hasMessageContaining("lost fills");
+    }
+
+    private static PromiseChecker createCheckerWithPosting() {
+        PromiseChecker checker = new PromiseChecker();
+        checker.checkEvent(0, createEvent(EventType.POSTED, 10));
+        return checker;
+    }
+
+    private static Event createEvent(EventType type, long quantity) {
+        return new Event().reset(type).set(EventField.QUANTITY, quantity);
+    }
+}
