@@ -30,6 +30,7 @@ public final class WaitingOrders extends RequestRows {
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
+    private static final int BOOK_TIMER_COUNT = 2;
 
     private final Treaps priorityTrees;
     private final Treaps timers;
@@ -41,7 +42,7 @@ public final class WaitingOrders extends RequestRows {
         priorityTrees = new Treaps(store, table, PRIORITY_COLUMNS);
         timers = new Treaps(store, table, TIMER_COLUMNS);
         accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
-        bookTotals = store.createTable(2);
+        bookTotals = store.createTable(BOOK_TIMER_COUNT + 1);
     }
 
     public CircularLists getAccountLists() {
@@ -124,6 +125,11 @@ public final class WaitingOrders extends RequestRows {
         return bookTotals.get(book, BOOK_RESTING_COUNT) > 0;
     }
 
+    /** Returns whether an order of the book is gathering quota. */
+    public boolean hasOrderWithTimer(int book) {
+        return bookTotals.get(book, BOOK_TIMER_COUNT) > 0;
+    }
+
     public boolean hasTimer(int row) {
         return table.getInt(row, TIMER_SET) != 0;
     }
@@ -132,10 +138,12 @@ public final class WaitingOrders extends RequestRows {
     public void setTimer(int row, long timeNanos) {
         if (hasTimer(row)) {
             timers.remove(TIMER_TREE, row);
+            bookTotals.add(getBook(row), BOOK_TIMER_COUNT, -1);
         }
         table.setInt(row, TIMER_SET, timeNanos == NEVER ? 0 : 1);
         if (timeNanos != NEVER) {
             timers.insert(TIMER_TREE, row, timeNanos, getTimestamp(row));
+            bookTotals.add(getBook(row), BOOK_TIMER_COUNT, 1);
         }
     }
 

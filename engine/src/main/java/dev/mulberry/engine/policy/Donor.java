@@ -109,7 +109,10 @@ public final class Donor {
     private void grantQuota(
             int book, long limitRank, long orderQuantity, int requester, long quantity, long timestamp) {
         if (quantity > 0) {
-            long surplus = trees.sumThrough(book, localSite, limitRank) - sumOlderOrders(book, requester, timestamp);
+            long withheld = sumOlderOrders(book, requester, timestamp);
+            // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
+            boolean withholdsAll = withheld > 0 && state.books().hasMinimums(book);
+            long surplus = withholdsAll ? 0 : trees.sumThrough(book, localSite, limitRank) - withheld;
             mover.moveBestQuota(book, limitRank, orderQuantity, requester, Math.min(quantity, surplus));
         }
     }

@@ -46,7 +46,7 @@ public final class OrderQueue {
         matcher = new Matcher(state, log, mover::returnFragment);
         gatherer = new Gatherer(state, log, policies, mover);
         donor = new Donor(state, orders, gatherer, mover);
-        parker = new Parker(state, mover);
+        parker = new Parker(state, orders, mover);
     }
 
     /** Runs a new, valid order. */

@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
@@ -35,12 +36,14 @@ public final class Parker {
     private final ShardState state;
     private final Postings postings;
     private final Treaps trees;
+    private final WaitingOrders orders;
     private final QuotaMover mover;
     private final Table books;
     private final RowQueue reviewQueue;
     private final int localSite;
 
-    public Parker(ShardState state, QuotaMover mover) {
+    public Parker(ShardState state, WaitingOrders orders, QuotaMover mover) {
+        this.orders = orders;
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
@@ -95,6 +98,7 @@ public final class Parker {
         long surplus = trees.getTotal(book, Postings.WEIGHT_TRADABLE) - target;
         boolean incomplete = surplus > trees.getTotal(book, localSite) / MIN_SURPLUS_DIVISOR
                 && mover.isReserveUsable()
+                && !orders.hasOrderWithTimer(book)
                 && !parkSurplus(book, target);
         books.set(book, DEMAND, books.get(book, DEMAND) / 2);
         if (incomplete || books.get(book, DEMAND) > 0) {
