@@ -17,6 +17,10 @@ import picocli.CommandLine.ScopeType;
         versionProvider = MulberryCommand.VersionProvider.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            DoctorCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MulberryCommand {

@@ -1,6 +1,7 @@
 package dev.mulberry.node;
 
 import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.replica.ReplicaHost;
@@ -16,6 +17,9 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardLoop;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.node.shipping.ShippingService;
+import dev.mulberry.node.shipping.SiteLinkTable;
+import dev.mulberry.node.time.TimeService;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -35,7 +39,9 @@ public final class Node {
     private final ReplicaStatusTable statuses = new ReplicaStatusTable();
     private final Map<Integer, Loop> loopsByAddress = new TreeMap<>();
     private final List<ClientAcceptor> gatewayLoops = new ArrayList<>();
+    private final SiteLinkTable siteLinks = new SiteLinkTable();
     private final ReplicaStorage storage;
+    private final ControlLoop controlLoop;
     private final WriteAheadLog writeAheadLog;
 
     public Node(NodeConfig config, FileSystem fileSystem, NodeRuntime runtime) throws IOException {
@@ -50,6 +56,10 @@ public final class Node {
                 new ClockGuard(controlContext.getTimeSource()),
                 ReferenceData.createInitial(config.topology().getSiteCount(), config.operatorSecretHash()));
         storage = new ReplicaStorage(fileSystem);
+        controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
+        controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
+        controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
+        loopsByAddress.put(controlContext.getAddress(), controlLoop);
         for (int index = 0; index < settings.shardLoopCount(); index++) {
             addShardLoop(runtime.getLoopContext(Address.ofShard(nodeId, index)));
         }
@@ -87,10 +97,15 @@ public final class Node {
         return statuses;
     }
 
+    public SiteLinkTable getSiteLinks() {
+        return siteLinks;
+    }
+
     /** Returns whether every replica here has caught up, and every one that leads takes orders. */
     public boolean isReady() {
         List<ReplicaStatus> replicas = statuses.getStatuses();
-        return replicas.size() >= context.getTopology().getShardCount()
+        return replicas.size() == context.getTopology().getGroups().length
+                && context.getReferenceData().isLoaded()
                 && context.getClockGuard().hasReference()
                 && replicas.stream()
                         .filter(ReplicaStatus::member)
@@ -98,12 +113,20 @@ public final class Node {
     }
 
     private void addShardLoop(LoopContext loop) throws IOException {
-        ReplicaHost host = new ReplicaHost(context, loop, storage, statuses);
-        loopsByAddress.put(loop.getAddress(), new ShardLoop(context, loop, host, this::createShardServices));
+        loopsByAddress.put(
+                loop.getAddress(), new ShardLoop(context, loop, createReplicaHost(loop), this::createShardServices));
+    }
+
+    private ReplicaHost createReplicaHost(LoopContext loop) {
+        return new ReplicaHost(context, loop, storage, statuses);
     }
 
     private List<ShardService> createShardServices(Shard shard) {
         List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
+        services.add(controlLoop.createShardService(shard));
+        if (context.getTopology().getSiteCount() > 1) {
+            services.add(new ShippingService(shard, siteLinks));
+        }
         return services;
     }
 }

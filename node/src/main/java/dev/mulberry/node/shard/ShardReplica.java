@@ -170,6 +170,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void onRequestApplied() {
+        for (ShardService service : services) {
+            service.onRequestApplied();
+        }
+    }
+
+    @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
         for (ShardService service : services) {
             service.onImport(origin, sourceSite, result);
