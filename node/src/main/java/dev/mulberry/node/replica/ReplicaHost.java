@@ -192,6 +192,7 @@ public final class ReplicaHost implements Loop {
         nextMaintenanceNanos = (nowNanos / MAINTENANCE_INTERVAL_NANOS + 1) * MAINTENANCE_INTERVAL_NANOS;
         boolean nodeHealthy = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS
                 && !node.isDraining()
+                && !node.isWarmingUp()
                 && !node.isDiskNearlyFull()
                 && node.getClockGuard().mayStamp();
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;

@@ -13,6 +13,7 @@ public final class NodeContext {
     private volatile ReferenceData referenceData;
     private volatile boolean diskNearlyFull;
     private volatile boolean draining;
+    private volatile boolean warmingUp;
 
     public NodeContext(
             int nodeId, Topology topology, NodeSettings settings, ClockGuard clockGuard, ReferenceData referenceData) {
@@ -66,6 +67,15 @@ public final class NodeContext {
 
     public void setDiskNearlyFull(boolean diskNearlyFull) {
         this.diskNearlyFull = diskNearlyFull;
+    }
+
+    /** Returns whether the node replicates already, but should not lead until its code is compiled. */
+    public boolean isWarmingUp() {
+        return warmingUp;
+    }
+
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     /** Returns whether an operator has asked this node to hand over its leaderships. */
