@@ -152,13 +152,6 @@ public final class Replica {
                 .toList();
     }
 
-    void onLogReplayed() {
-        if (raftGroup.getAppliedIndex() < snapshotFile.getDurableIndex()) {
-            // The log records a removal, and the node stopped before it had deleted the files.
-            discardState();
-        }
-    }
-
     void onMessage(int senderId, DirectBuffer buffer, int offset, int length, long nowNanos) {
         requestPoll();
         if (MessageHeaders.getSchemaId(buffer, offset, length) == RaftGroup.SCHEMA_ID) {

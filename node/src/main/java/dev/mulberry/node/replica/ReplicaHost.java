@@ -117,7 +117,6 @@ public final class ReplicaHost implements Loop {
         appender = log.createAppender(loop::wake);
         checkpointer =
                 new Checkpointer(log, appender, replicas, node.getSettings().logBytes());
-        replicas.forEach(Replica::onLogReplayed);
     }
 
     void requestPoll(int replicaIndex) {
