@@ -1,0 +1,64 @@
+package dev.mulberry.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.Reason;
+import org.junit.jupiter.api.Test;
+
+class AmendTest extends ThreeSiteFixture {
+    @Test
+    void reductionWithinTheHomesShareIsFinalAtOnce() {
+        offerEverywhere(a, 90);
+
+        a.amend(2, 1, UNCHANGED, 70);
+
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.AMENDED);
+        assertThat(a.getQuota(1).shares()).containsExactly(10L, 30L, 30L);
+    }
+
+    @Test
+    void reductionBelowConcurrentFillsEndsAtTheFilledQuantity() {
+        offerEverywhere(a, 90);
+
+        a.amend(2, 1, UNCHANGED, 10);
+        b.buyLocally(3, 25);
+        venue.settle();
+
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED, EventType.AMENDED);
+        assertThat(a.findLastAnswer(2).get(EventField.QUANTITY)).isEqualTo(25);
+        assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void scenario13RaisingAPendingReductionIssuesNothing() {
+        offerEverywhere(a, 150);
+        a.amend(2, 1, UNCHANGED, 100);
+        venue.settle();
+        assertThat(a.getQuota(1).shares()).containsExactly(0L, 50L, 50L);
+        venue.setIsolated(0, true);
+
+        a.amend(3, 1, UNCHANGED, 40);
+        a.amend(4, 1, UNCHANGED, 80);
+        assertThat(a.buyLocally(5, 1)).isZero();
+        healSite(a);
+
+        assertThat(a.getQuota(1).issued()).isEqualTo(150);
+        assertThat(a.findLastAnswer(3).getReason()).isEqualTo(Reason.STALE_AMEND);
+        assertThat(a.findLastAnswer(4).get(EventField.QUANTITY)).isEqualTo(80);
+    }
+
+    @Test
+    void scenario14OlderAmendFromAnotherSiteIsRejectedOnArrival() {
+        offerAtHomeOnly(a, 100);
+
+        b.amend(2, 1, UNCHANGED, 200);
+        a.amend(3, 1, UNCHANGED, 50);
+        venue.settle();
+
+        assertThat(b.findAnswerTypes(2)).containsExactly(EventType.AMEND_REQUESTED, EventType.REJECTED);
+        assertThat(b.findLastAnswer(2).getReason()).isEqualTo(Reason.STALE_AMEND);
+        assertThat(b.getQuota(1).shares()).containsExactly(50L, 0L, 0L);
+    }
+}

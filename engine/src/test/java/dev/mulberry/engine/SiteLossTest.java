@@ -1,0 +1,74 @@
+package dev.mulberry.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.protocol.Reason;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SiteLossTest extends ThreeSiteFixture {
+    @Test
+    void scenario22SurvivorsCloseTheLogAtTheLargerIndexAndRejectTheSite() {
+        LongStream.rangeClosed(1, 12).forEach(requestId -> c.offer(requestId, 9));
+        a.importFrom(c, 0, c.site, 1, 10);
+        b.importFrom(c, 0, c.site, 1, 8);
+        venue.setIsolated(2, true);
+
+        retireSite(c, b);
+        assertThat(a.engine.getCutoffIndex(c.site, 0)).isEqualTo(10);
+        assertThat(b.engine.getCutoffIndex(c.site, 0)).isEqualTo(10);
+        healSite(c);
+
+        assertThat(a.importFrom(c)).isEqualTo(ImportResult.REFUSED);
+        assertThat(c.buyLocally(13, 1)).isZero();
+        assertThat(c.refusals).containsExactly(Reason.SITE_RETIRED);
+    }
+
+    @Test
+    void survivorAnswersTheRequestsThatTheLostSiteLeftPending() {
+        LongStream.rangeClosed(1, 3).forEach(requestId -> c.offer(requestId, 90));
+        venue.settle();
+        c.cancel(DEALER, 4, 1);
+        c.amend(5, 2, UNCHANGED, 10);
+        b.importFrom(c);
+        venue.setIsolated(2, true);
+        b.amend(6, 3, PRICE + 1, UNCHANGED);
+
+        retireSite(c, b);
+
+        assertThat(b.findLastAnswer(4).getType()).isEqualTo(EventType.CANCELLED);
+        assertThat(b.findLastAnswer(5).get(EventField.QUANTITY))
+                .as("the share in doubt")
+                .isEqualTo(30);
+        assertThat(b.findLastAnswer(6).getType()).isEqualTo(EventType.REPRICED);
+    }
+
+    @Test
+    void scenario26ReplacementWithASlowClockStampsAfterTheStableHistory() {
+        offerEverywhere(c, 90);
+        venue.setIsolated(2, true);
+        retireSite(c, a);
+        a.offer(2, 90);
+        venue.settle();
+        long frontier = b.engine.getFrontier();
+        assertThat(frontier).isGreaterThanOrEqualTo(a.findLastAnswer(2).getTimestamp());
+
+        TestSite replacement = venue.replaceSite(c.site);
+        replacement.clockOffsetNanos = -60_000 * ShardClock.NANOS_PER_MILLI;
+        venue.settle();
+        replacement.buyLocally(3, 1);
+        assertThat(replacement.refusals).containsExactly(Reason.UNAVAILABLE);
+        a.commit(a.commands.writeJoinSite(c.site, 1));
+        venue.settle();
+
+        assertThat(replacement.buyLocally(3, 1))
+                .as("a replacement starts without quota")
+                .isZero();
+        int cutoffIndex = (int) b.engine.getCutoffIndex(c.site, 0);
+        assertThat(b.getLog(c.site).get(cutoffIndex).event().getTimestamp()).isGreaterThan(frontier);
+        assertThat(b.engine.getIncarnationAt(c.site, cutoffIndex + 1L)).isOne();
+    }
+}

@@ -1,0 +1,66 @@
+package dev.mulberry.engine.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StateSnapshotTest {
+    private final StateStore store = new StateStore();
+    private final RecentTable table = new RecentTable(store, 1024);
+
+    @Test
+    void snapshotKeepsTheCapturedStateWhilePagesAreOverwrittenAndRecycled() throws IOException {
+        appendKeys(0, 3000);
+        long expectedHash = store.captureSnapshot().computeHash();
+        StateSnapshot snapshot = store.captureSnapshot();
+        appendKeys(3000, 9000);
+
+        StateStore restoredStore = new StateStore();
+        RecentTable restored = new RecentTable(restoredStore, 1024);
+        restoredStore.restore(new ByteArrayInputStream(writeSnapshot(snapshot)));
+
+        assertThat(restored.find(0, 2999)).isEqualTo(2999);
+        assertThat(restored.find(0, 3000)).isEqualTo(RecentTable.ABSENT);
+        assertThat(restoredStore.captureSnapshot().computeHash()).isEqualTo(expectedHash);
+        assertThat(store.captureSnapshot().computeHash()).isNotEqualTo(expectedHash);
+    }
+
+    @Test
+    void snapshotOfAnotherLayoutIsRefused() throws IOException {
+        byte[] bytes = writeSnapshot(store.captureSnapshot());
+
+        assertThatThrownBy(() -> new StateStore().restore(new ByteArrayInputStream(bytes)))
+                .hasMessageContaining("but this release reads");
+    }
+
+    @Test
+    void truncatedAndMutatedSnapshotFailsWithAnIoException() throws IOException {
+        appendKeys(0, 10);
+        byte[] bytes = writeSnapshot(store.captureSnapshot());
+        SplittableRandom random = new SplittableRandom(1);
+
+        for (int round = 0; round < 500; round++) {
+            byte[] damaged = Arrays.copyOf(bytes, random.nextInt(16, bytes.length));
+            damaged[random.nextInt(round % 2 == 0 ? 16 : damaged.length)] = (byte) random.nextInt();
+            assertThatThrownBy(() -> store.restore(new ByteArrayInputStream(damaged)))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private void appendKeys(long firstKey, long endKey) {
+        LongStream.range(firstKey, endKey).forEach(key -> table.append(0, key, key, 0));
+    }
+
+    private static byte[] writeSnapshot(StateSnapshot snapshot) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        snapshot.writeTo(output);
+        return output.toByteArray();
+    }
+}
