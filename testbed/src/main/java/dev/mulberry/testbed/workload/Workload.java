@@ -1,8 +1,10 @@
 package dev.mulberry.testbed.workload;
 
 import dev.mulberry.testbed.market.Request;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Locale;
 
 /**
  * A seeded stream of requests in time order, set-up first. Every iteration yields the same requests.
@@ -19,6 +21,16 @@ public record Workload(WorkloadKind kind, double ordersPerSecond, Duration durat
         if (!duration.isPositive()) {
             throw new IllegalArgumentException("the duration must be positive, got " + duration.toMillis() + " ms");
         }
+    }
+
+    public String formatTitle() {
+        return String.format(
+                Locale.ROOT,
+                "%s at %,.0f orders/s for %s s, seed %d",
+                kind,
+                ordersPerSecond,
+                BigDecimal.valueOf(duration.toMillis(), 3).stripTrailingZeros().toPlainString(),
+                seed);
     }
 
     @Override

@@ -1,0 +1,35 @@
+package dev.mulberry.testbed.bench;
+
+import dev.mulberry.testbed.load.GeneratorPartition;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one generator sends a schedule.
+ *
+ * @param title the workload or trace, for the report
+ * @param openInstant the wall time of the open, which several generators must share; null to open when ready
+ * @param threadCount the number of client event loops, or 0 to derive it from the request rate
+ * @param cancelEarlierPostings whether to start from empty books on a cluster that has been used before
+ * @param policySettings the quota policy settings to change before the set-up
+ */
+public record LoadOptions(
+        String title,
+        GeneratorPartition partition,
+        @Nullable Instant openInstant,
+        int threadCount,
+        boolean cancelEarlierPostings,
+        Map<String, String> policySettings) {
+
+    public LoadOptions {
+        if (threadCount < 0) {
+            throw new IllegalArgumentException("the thread count must not be negative, got " + threadCount);
+        }
+    }
+
+    /** Returns the options of a single generator with the venue's current policy. */
+    public static LoadOptions createDefault(String title) {
+        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, true, Map.of());
+    }
+}

@@ -1,0 +1,228 @@
+package dev.mulberry.testbed.bench;
+
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.testbed.load.LoadGenerator;
+import dev.mulberry.testbed.load.LoadProgress;
+import dev.mulberry.testbed.record.GeneratorRecord;
+import dev.mulberry.testbed.record.Observations;
+import dev.mulberry.testbed.record.ResponseLog;
+import dev.mulberry.testbed.record.RunDescription;
+import dev.mulberry.testbed.record.RunRecord;
+import dev.mulberry.testbed.record.Schedule;
+import dev.mulberry.testbed.record.Verification;
+import dev.mulberry.testbed.record.Verification.SiteDigest;
+import dev.mulberry.testbed.venue.Convergence;
+import dev.mulberry.testbed.venue.HistoryReader;
+import dev.mulberry.testbed.venue.Operator;
+import dev.mulberry.testbed.venue.ProgressWait;
+import dev.mulberry.testbed.venue.RunClock;
+import dev.mulberry.testbed.venue.VenueMapping;
+import dev.mulberry.testbed.venue.VenueProvisioner;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** One generator's pass over a ready cluster: set-up, load, drain and verification. It produces the record to check. */
+final class LoadRun {
+    private static final Duration OPEN_DELAY = Duration.ofMillis(500);
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 40_000;
+
+    /** Longer than the client library's request timeout, which ends every request but a cancel. */
+    private static final ProgressWait ANSWER_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofSeconds(35));
+
+    /** Applies once the sites have converged, when nothing but delivery is left. */
+    private static final ProgressWait DELIVERY_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofSeconds(10));
+
+    private final BenchmarkTarget target;
+    private final Schedule schedule;
+    private final LoadOptions options;
+    private final Consumer<String> console;
+    private final Operator operator;
+    private final Convergence convergence;
+    private final int hotInstrument;
+    private final List<ResponseLog> responseLogs = new ArrayList<>();
+    private List<Cursor> startCursors = List.of();
+
+    private LoadRun(
+            BenchmarkTarget target,
+            Schedule schedule,
+            LoadOptions options,
+            Consumer<String> console,
+            Operator operator) {
+        this.target = target;
+        this.schedule = schedule;
+        this.options = options;
+        this.console = console;
+        this.operator = operator;
+        convergence = new Convergence(operator);
+        hotInstrument = schedule.findHotInstrument();
+    }
+
+    static RunRecord recordRun(BenchmarkTarget target, Schedule schedule, LoadOptions options, Consumer<String> console)
+            throws IOException, InterruptedException {
+        try (Operator operator = new Operator(target.getConfiguration())) {
+            return new LoadRun(target, schedule, options, console, operator).runPhases();
+        }
+    }
+
+    private RunRecord runPhases() throws IOException, InterruptedException {
+        VenueMapping mapping = provisionVenue();
+        LoadGenerator generator = new LoadGenerator(target.getConfiguration(), schedule, mapping);
+        RunClock clock;
+        Observations observations;
+        Verification verification;
+        try (generator) {
+            sendSetUp(generator, mapping);
+            clock = createClock();
+            generator.startLoad(clock);
+            observations = new LoadObserver(target, operator, clock, schedule.durationNanos())
+                    .observeLoad(mapping.getInstruments(), hotInstrument, generator.getProgress(), console);
+            drainRequests(generator);
+            verification = verifyHistory(generator, mapping, clock);
+        }
+        responseLogs.addAll(0, generator.getResponseLogs());
+        RunDescription description = new RunDescription(
+                options.title(),
+                operator.getSiteCount(),
+                operator.getShardCount(),
+                options.partition().count(),
+                clock.openInstant().toEpochMilli(),
+                mapping.getRequestIdOffset(),
+                mapping.getInstruments().stream().map(Instrument::shard).toList());
+        return new RunRecord(
+                description,
+                schedule,
+                List.of(new GeneratorRecord(options.partition().index(), responseLogs, verification, observations)));
+    }
+
+    private VenueMapping provisionVenue() throws IOException, InterruptedException {
+        console.accept(String.format(
+                Locale.ROOT,
+                "Creating %,d accounts and %,d instruments",
+                schedule.accounts().size(),
+                schedule.symbols().size()));
+        VenueProvisioner provisioner = new VenueProvisioner(operator);
+        provisioner.setPolicy(options.policySettings());
+        provisioner.createReferenceData(schedule.accounts(), schedule.symbols());
+        requireReplicated("the existing history");
+        startCursors = convergence.getCommonCursors();
+        // One of several generators cannot tell an earlier run from the set-up of another generator.
+        boolean isUnused =
+                options.partition().count() == 1 && startCursors.stream().allMatch(Cursor.START::equals);
+        Instant runInstant = Objects.requireNonNullElseGet(options.openInstant(), Instant::now);
+        return provisioner.readMapping(schedule, isUnused ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, runInstant));
+    }
+
+    private void sendSetUp(LoadGenerator generator, VenueMapping mapping) throws IOException, InterruptedException {
+        generator.openConnections(options.partition(), chooseThreadCount());
+        console.accept(String.format(
+                Locale.ROOT,
+                "Opened %,d sessions; the set-up has %,d requests",
+                generator.getConnectionCount(),
+                schedule.requests().findFirstIndex(0)));
+        if (options.cancelEarlierPostings() && mapping.getRequestIdOffset() != 0) {
+            generator.cancelEarlierPostings();
+        }
+        generator.sendSetUp();
+        requireReplicated("the set-up");
+        System.gc();
+    }
+
+    private int chooseThreadCount() {
+        if (options.threadCount() > 0) {
+            return options.threadCount();
+        }
+        int timedCount = schedule.requests().getCount() - schedule.requests().findFirstIndex(0);
+        double requestsPerSecond = timedCount * 1e9 / schedule.durationNanos();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int maxThreadCount = Math.max(1, target instanceof LocalTarget ? coreCount / 4 : coreCount - 1);
+        return Math.clamp((long) Math.ceil(requestsPerSecond / REQUESTS_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+    }
+
+    private RunClock createClock() {
+        Instant now = Instant.now();
+        Instant openInstant = Objects.requireNonNullElse(options.openInstant(), now.plus(OPEN_DELAY))
+                .truncatedTo(ChronoUnit.MILLIS);
+        if (openInstant.isBefore(now)) {
+            throw new IllegalStateException(
+                    "the set-up ended at " + now + ", after the start time " + openInstant + "; choose a later one");
+        }
+        console.accept("The market opens at " + openInstant);
+        return RunClock.openAt(openInstant);
+    }
+
+    private void requireReplicated(String subject) throws InterruptedException {
+        if (!convergence.waitUntilReplicated()
+                || !convergence.getFailuresBySite().isEmpty()) {
+            throw new IllegalStateException(
+                    subject + " did not reach every site; failed queries by site: " + convergence.getFailuresBySite());
+        }
+    }
+
+    /** A timeout here is no error: whatever is still missing appears in the report as unanswered or as a violation. */
+    private void drainRequests(LoadGenerator generator) throws InterruptedException {
+        console.accept("Waiting for the last answers and for the sites to converge");
+        convergence.excludeSites(target.getLostSites());
+        ANSWER_WAIT.waitUntilZero(() -> generator.countWithoutAnswer(getAvailableSites()));
+        convergence.waitUntilReplicated();
+        DELIVERY_WAIT.waitUntilZero(() -> generator.getProgress().countWithoutOutcome(getAvailableSites()));
+    }
+
+    private Verification verifyHistory(LoadGenerator generator, VenueMapping mapping, RunClock clock)
+            throws InterruptedException {
+        long startNanos = clock.getElapsedNanos();
+        convergence.waitUntilReplicated();
+        // The second pass covers the acknowledgements of the first, which move the frontier past the last fill.
+        convergence.waitUntilReplicated();
+        List<SiteDigest> digests = convergence.readDigests();
+        console.accept("Reading the history");
+        HistoryReader history = new HistoryReader(operator, mapping, hotInstrument);
+        responseLogs.addAll(
+                history.readFills(convergence.getAvailableSites(), startCursors, convergence.getCommonCursors()));
+
+        LoadProgress progress = generator.getProgress();
+        IntPredicate sites = getAvailableSites();
+        long expectedCount = responseLogs.parallelStream()
+                .mapToLong(fills -> progress.countExpectedFillReports(fills, sites))
+                .sum();
+        DELIVERY_WAIT.waitUntilZero(() -> expectedCount - progress.countFillReports(sites));
+        generator.waitForSilence();
+        return new Verification(
+                startNanos,
+                findLostSites(),
+                digests,
+                target.findFailures(convergence.getFailuresBySite()),
+                history.getTransferCount(),
+                history.getHotTransferCount(),
+                history.getMaxLogicalCounter());
+    }
+
+    /** Returns the unavailable sites, and those that were retired and replaced during the run. */
+    private Set<Integer> findLostSites() {
+        Set<Integer> lostSites = new TreeSet<>(convergence.getFailuresBySite().keySet());
+        Cursor start = startCursors.getFirst();
+        Cursor end = convergence.getCommonCursors().getFirst();
+        for (int site = 0; site < operator.getSiteCount(); site++) {
+            if (LogPosition.getIncarnation(end.getPosition(site))
+                    > LogPosition.getIncarnation(start.getPosition(site))) {
+                lostSites.add(site);
+            }
+        }
+        return lostSites;
+    }
+
+    private IntPredicate getAvailableSites() {
+        return convergence.getAvailableSites()::contains;
+    }
+}

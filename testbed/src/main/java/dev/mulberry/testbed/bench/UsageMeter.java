@@ -1,0 +1,103 @@
+package dev.mulberry.testbed.bench;
+
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.record.Observations.ClusterUsage;
+import dev.mulberry.testbed.record.Observations.GeneratorUsage;
+import dev.mulberry.testbed.venue.RunClock;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** Measures resource use between the open and the end of the load. Disk and memory figures need Linux's /proc. */
+final class UsageMeter {
+    /** A killed node's counters vanish with it, so they are sampled throughout. */
+    private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+
+    private record ProcessUsage(long cpuNanos, long diskBytes, long residentBytes) {
+        ProcessUsage takeMaximum(ProcessUsage other) {
+            return new ProcessUsage(
+                    Math.max(cpuNanos, other.cpuNanos),
+                    Math.max(diskBytes, other.diskBytes),
+                    Math.max(residentBytes, other.residentBytes));
+        }
+    }
+
+    private UsageMeter() {}
+
+    static ClusterUsage measureCluster(LocalCluster cluster, RunClock clock, long endMillis)
+            throws InterruptedException {
+        clock.sleepUntilMillis(0);
+        long initialWanBytes = cluster.getWanByteCount();
+        Map<Long, ProcessUsage> initial = new HashMap<>();
+        sampleProcesses(cluster, initial);
+        Map<Long, ProcessUsage> latest = new HashMap<>(initial);
+        for (long timeMillis = 0; timeMillis < endMillis; timeMillis += SAMPLE_INTERVAL_MILLIS) {
+            clock.sleepUntilMillis(Math.min(endMillis, timeMillis + SAMPLE_INTERVAL_MILLIS));
+            sampleProcesses(cluster, latest);
+        }
+        return new ClusterUsage(
+                sumUsage(latest, ProcessUsage::cpuNanos) - sumUsage(initial, ProcessUsage::cpuNanos),
+                sumUsage(latest, ProcessUsage::diskBytes) - sumUsage(initial, ProcessUsage::diskBytes),
+                cluster.getWanByteCount() - initialWanBytes,
+                latest.values().stream()
+                        .mapToLong(ProcessUsage::residentBytes)
+                        .max()
+                        .orElse(0));
+    }
+
+    static GeneratorUsage measureGenerator(RunClock clock, long endMillis) throws InterruptedException {
+        long processId = ProcessHandle.current().pid();
+        long initialPauseMillis = getGcPauseMillis();
+        clock.sleepUntilMillis(0);
+        long initialCpuNanos = getCpuNanos(processId);
+        clock.sleepUntilMillis(endMillis);
+        return new GeneratorUsage(getCpuNanos(processId) - initialCpuNanos, getGcPauseMillis() - initialPauseMillis);
+    }
+
+    private static void sampleProcesses(LocalCluster cluster, Map<Long, ProcessUsage> usageByProcess) {
+        for (long processId : cluster.getProcessIds().values()) {
+            ProcessUsage usage = new ProcessUsage(
+                    getCpuNanos(processId),
+                    readProcValue(processId, "io", "write_bytes:"),
+                    1024 * readProcValue(processId, "status", "VmRSS:"));
+            usageByProcess.merge(processId, usage, ProcessUsage::takeMaximum);
+        }
+    }
+
+    private static long sumUsage(Map<Long, ProcessUsage> usageByProcess, ToLongFunction<ProcessUsage> amount) {
+        return usageByProcess.values().stream().mapToLong(amount).sum();
+    }
+
+    private static long getCpuNanos(long processId) {
+        return ProcessHandle.of(processId)
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+
+    /** Returns 0 if the process has ended or the system has no /proc. */
+    private static long readProcValue(long processId, String fileName, String key) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(processId), fileName)).stream()
+                    .filter(line -> line.startsWith(key))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+
+    private static long getGcPauseMillis() {
+        // ZGC also has beans for its concurrent cycles, which stop no thread.
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+}

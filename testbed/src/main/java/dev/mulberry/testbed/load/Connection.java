@@ -1,0 +1,25 @@
+package dev.mulberry.testbed.load;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.testbed.record.RequestTable;
+
+/**
+ * One account's session at one site.
+ *
+ * @param key the account index and the site, packed so that keys sort by account
+ */
+record Connection(int key, Session session, LoadLoop loop) {
+
+    static int getKey(RequestTable requests, int requestIndex) {
+        return requests.getAccount(requestIndex) * Protocol.MAX_SITE_COUNT + requests.getSite(requestIndex);
+    }
+
+    static int getAccount(int key) {
+        return key / Protocol.MAX_SITE_COUNT;
+    }
+
+    static int getSite(int key) {
+        return key % Protocol.MAX_SITE_COUNT;
+    }
+}

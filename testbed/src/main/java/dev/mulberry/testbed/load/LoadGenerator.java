@@ -1,0 +1,178 @@
+package dev.mulberry.testbed.load;
+
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.testbed.market.Action;
+import dev.mulberry.testbed.record.RequestTable;
+import dev.mulberry.testbed.record.ResponseLog;
+import dev.mulberry.testbed.record.Schedule;
+import dev.mulberry.testbed.venue.ProgressWait;
+import dev.mulberry.testbed.venue.RunClock;
+import dev.mulberry.testbed.venue.TestAccounts;
+import dev.mulberry.testbed.venue.VenueMapping;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Opens one session per account and site, spreads the sessions over event loops, and drives the phases of a run. */
+public final class LoadGenerator implements AutoCloseable {
+    private static final int CONCURRENT_LOGONS_PER_LOOP = 32;
+    private static final int SET_UP_BATCH_SIZE = 2_048;
+    private static final ProgressWait SET_UP_WAIT = new ProgressWait(Duration.ofMillis(1), Duration.ofSeconds(60));
+    private static final ProgressWait SILENCE_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofMillis(500));
+
+    /** The trader's fill, the dealer's fill and a confirmation, with a margin for orders that sweep postings. */
+    private static final double RESPONSES_PER_ORDER = 3.3;
+
+    private static final double RESPONSES_PER_OTHER_REQUEST = 1.2;
+
+    private final ClusterConfiguration cluster;
+    private final Schedule schedule;
+    private final RequestTable requests;
+    private final VenueMapping mapping;
+    private final LoadProgress progress;
+    private final List<LoadLoop> loops = new ArrayList<>();
+    private final List<MulberryClient> clients = new ArrayList<>();
+    private final List<Connection> connections = new ArrayList<>();
+
+    public LoadGenerator(ClusterConfiguration cluster, Schedule schedule, VenueMapping mapping) {
+        this.cluster = cluster;
+        this.schedule = schedule;
+        this.mapping = mapping;
+        requests = schedule.requests();
+        progress = new LoadProgress(schedule);
+    }
+
+    public LoadProgress getProgress() {
+        return progress;
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    /** Logs on every connection of {@code partition}, and allocates the memory for their responses. */
+    public void openConnections(GeneratorPartition partition, int maxThreadCount) throws IOException {
+        int siteCount = cluster.topology().getSiteCount();
+        BitSet keys = new BitSet();
+        for (int index = 0; index < requests.getCount(); index++) {
+            if (partition.ownsConnection(requests.getAccount(index), requests.getSite(index), siteCount)) {
+                keys.set(Connection.getKey(requests, index));
+            }
+        }
+        while (loops.size() < Math.clamp(keys.cardinality(), 1, maxThreadCount)) {
+            clients.add(MulberryClient.create(cluster.getAuthorityCertificateFile()));
+            loops.add(new LoadLoop(requests, mapping, progress));
+        }
+        List<AccountDefinition> accounts = TestAccounts.defineAccounts(cluster, schedule.accounts());
+        int logonWindow = CONCURRENT_LOGONS_PER_LOOP * loops.size();
+        List<CompletableFuture<Connection>> logons = new ArrayList<>();
+        keys.stream().forEach(key -> {
+            if (logons.size() >= logonWindow) {
+                logons.get(logons.size() - logonWindow).join();
+            }
+            logons.add(openConnection(key, accounts.get(Connection.getAccount(key)), logons.size() % loops.size()));
+        });
+        logons.forEach(logon -> connections.add(logon.join()));
+        assignRequests();
+    }
+
+    /** Cancels the postings that an earlier run left to this generator's dealers. */
+    public void cancelEarlierPostings() throws InterruptedException {
+        connections.stream()
+                .map(Connection::session)
+                .filter(session -> session.getLogon().role() == AccountRole.DEALER)
+                .forEach(session -> session.submit(MassCancel.ofAllInstruments(mapping.toWireId(0)))
+                        .getFirstAnswer()
+                        .join());
+        waitForSilence();
+    }
+
+    /** Sends the requests with negative times as fast as the cluster answers them, with two batches in flight. */
+    public void sendSetUp() throws InterruptedException {
+        int setUpCount = requests.findFirstIndex(0);
+        for (int startIndex = 0; startIndex < setUpCount; startIndex += SET_UP_BATCH_SIZE) {
+            int endIndex = Math.min(setUpCount, startIndex + SET_UP_BATCH_SIZE);
+            loops.stream().map(loop -> loop.sendSetUp(endIndex)).toList().forEach(CompletableFuture::join);
+            int allowedCount = endIndex == setUpCount ? 0 : SET_UP_BATCH_SIZE;
+            if (!SET_UP_WAIT.waitUntilZero(() -> progress.countWithoutOutcome(_ -> true) - allowedCount)) {
+                throw new IllegalStateException(
+                        progress.countWithoutOutcome(_ -> true) + " set-up requests had no outcome after "
+                                + SET_UP_WAIT.idleTimeout().toSeconds() + " s");
+            }
+        }
+    }
+
+    /** Starts sending the timed requests, and returns at once. */
+    public void startLoad(RunClock clock) {
+        progress.startIntervals(clock);
+        loops.forEach(loop -> loop.startLoad(clock));
+    }
+
+    /** Returns the number of timed requests that are yet to be sent, or that await a first answer at {@code sites}. */
+    public long countWithoutAnswer(IntPredicate sites) {
+        return loops.stream().mapToLong(LoadLoop::getUnsentCount).sum() + progress.countWithoutAnswer(sites);
+    }
+
+    /** Returns once no connection has received anything for half a second. */
+    public void waitForSilence() throws InterruptedException {
+        SILENCE_WAIT.waitUntilZero(() -> 1 + progress.getResponseCount());
+    }
+
+    /** Returns the recorded responses, which the caller then owns. Call {@link #close} first. */
+    public List<ResponseLog> getResponseLogs() {
+        return loops.stream().map(LoadLoop::getResponseLog).toList();
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(LoadLoop::stopRecording);
+        clients.parallelStream().forEach(MulberryClient::close);
+    }
+
+    private CompletableFuture<Connection> openConnection(int key, AccountDefinition account, int loopIndex) {
+        LoadLoop loop = loops.get(loopIndex);
+        int site = Connection.getSite(key);
+        // Without a limit in the client library, every refusal under overload is the venue's own.
+        SessionOptions options =
+                SessionOptions.of(account.name(), account.secret()).withMaxPendingRequests(Integer.MAX_VALUE);
+        return clients.get(loopIndex)
+                .connect(
+                        cluster.getClientAddresses(site),
+                        options,
+                        new ResponseRecorder(loop, mapping, Connection.getAccount(key), site))
+                .thenApply(session -> new Connection(key, session, loop))
+                .exceptionally(failure -> {
+                    throw new IllegalStateException(
+                            "cannot log on as " + account.name() + ": " + failure.getMessage(), failure);
+                });
+    }
+
+    private void assignRequests() {
+        Int2ObjectHashMap<LoadLoop> loopsByKey = new Int2ObjectHashMap<>();
+        for (Connection connection : connections) {
+            connection.loop().addSession(connection.key(), connection.session());
+            loopsByKey.put(connection.key(), connection.loop());
+        }
+        double responseCount = 0;
+        for (int index = 0; index < requests.getCount(); index++) {
+            LoadLoop loop = loopsByKey.get(Connection.getKey(requests, index));
+            if (loop != null) {
+                loop.addRequest(index);
+                responseCount +=
+                        requests.getAction(index) == Action.ORDER ? RESPONSES_PER_ORDER : RESPONSES_PER_OTHER_REQUEST;
+            }
+        }
+        long capacityPerLoop = (long) (responseCount / loops.size());
+        loops.parallelStream().forEach(loop -> loop.getResponseLog().ensureCapacity(capacityPerLoop));
+    }
+}

@@ -1,0 +1,184 @@
+package dev.mulberry.testbed.load;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.testbed.record.RequestTable;
+import dev.mulberry.testbed.record.Response;
+import dev.mulberry.testbed.record.ResponseLog;
+import dev.mulberry.testbed.venue.RunClock;
+import dev.mulberry.testbed.venue.VenueMapping;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Sends and records for the sessions of one client event loop. It is filled by one thread before the set-up, and runs
+ * on the event loop from then on. A late timer delays a request but never its intended time, so the delay is measured.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A timer's only result is that requests are sent.
+final class LoadLoop {
+    /** Bounds the timer wake-ups, whose cost would otherwise be taken from nodes on the same host. */
+    private static final long MIN_TIMER_NANOS = 50_000;
+
+    /** Lets the loop read answers while it works off a backlog. */
+    private static final int MAX_REQUESTS_PER_TIMER = 512;
+
+    private static final long SET_UP_RETRY_MILLIS = 50;
+
+    private final RequestTable requests;
+    private final VenueMapping mapping;
+    private final LoadProgress progress;
+    private final Int2ObjectHashMap<Session> sessionsByKey = new Int2ObjectHashMap<>();
+    private final IntArrayList requestIndexes = new IntArrayList();
+    private final ResponseLog responseLog = new ResponseLog();
+    private final Response reusedResponse = new Response();
+    private volatile int sentCount;
+    private volatile boolean timed;
+    private volatile boolean stopped;
+
+    LoadLoop(RequestTable requests, VenueMapping mapping, LoadProgress progress) {
+        this.requests = requests;
+        this.mapping = mapping;
+        this.progress = progress;
+    }
+
+    void addSession(int connectionKey, Session session) {
+        sessionsByKey.put(connectionKey, session);
+    }
+
+    void addRequest(int requestIndex) {
+        requestIndexes.addInt(requestIndex);
+    }
+
+    ResponseLog getResponseLog() {
+        return responseLog;
+    }
+
+    Response getReusedResponse() {
+        return reusedResponse;
+    }
+
+    int getUnsentCount() {
+        return requestIndexes.size() - sentCount;
+    }
+
+    /** Sends this loop's requests below {@code endIndex} without pacing. */
+    CompletableFuture<?> sendSetUp(int endIndex) {
+        if (getUnsentCount() == 0) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return CompletableFuture.runAsync(
+                () -> {
+                    int next = sentCount;
+                    while (next < requestIndexes.size() && requestIndexes.getInt(next) < endIndex) {
+                        sendRequest(requestIndexes.getInt(next++), 0);
+                    }
+                    sentCount = next;
+                },
+                getEventLoop());
+    }
+
+    void startLoad(RunClock clock) {
+        responseLog.setOpenNanos(clock.openNanos());
+        timed = true;
+        if (getUnsentCount() > 0) {
+            getEventLoop().execute(() -> sendDueRequests(clock));
+        }
+    }
+
+    /** Ignores the rejections that the client library makes up for open requests when it is closed. */
+    void stopRecording() {
+        stopped = true;
+    }
+
+    void recordResponse(Response response) {
+        if (stopped) {
+            return;
+        }
+        if (response.kind == Response.Kind.REJECTION && !timed && Protocol.isTransient(response.reason)) {
+            int index = progress.findRequest(response);
+            getEventLoop()
+                    .schedule(
+                            () -> getSession(index).send(createRequest(index)),
+                            SET_UP_RETRY_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        } else {
+            responseLog.appendResponse(response);
+            progress.countResponse(response);
+        }
+    }
+
+    private void sendDueRequests(RunClock clock) {
+        long nowNanos = clock.getElapsedNanos();
+        int next = sentCount;
+        int limit = Math.min(requestIndexes.size(), next + MAX_REQUESTS_PER_TIMER);
+        long delayNanos = 0;
+        while (next < limit && delayNanos == 0) {
+            int index = requestIndexes.getInt(next);
+            long lagNanos = nowNanos - requests.getTimeNanos(index);
+            if (lagNanos >= 0) {
+                sendRequest(index, lagNanos);
+                next++;
+            } else {
+                delayNanos = Math.max(MIN_TIMER_NANOS, -lagNanos);
+            }
+        }
+        sentCount = next;
+        if (next < requestIndexes.size() && !stopped) {
+            getEventLoop().schedule(() -> sendDueRequests(clock), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void sendRequest(int index, long lagNanos) {
+        requests.markSent(index, lagNanos);
+        progress.countSentRequest(index);
+        getSession(index).send(createRequest(index));
+    }
+
+    private Request createRequest(int index) {
+        long requestId = mapping.toWireId(requests.getRequestId(index));
+        Instrument instrument = mapping.getInstruments().get(requests.getInstrument(index));
+        long price = requests.getPrice(index);
+        long quantity = requests.getQuantity(index);
+        return switch (requests.getAction(index)) {
+            case ORDER ->
+                new Order(
+                        requestId,
+                        instrument,
+                        requests.getSide(index),
+                        price,
+                        quantity,
+                        requests.getMinQuantity(index),
+                        requests.getTimeInForce(index),
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+            case POST ->
+                new Post(
+                        requestId,
+                        instrument,
+                        requests.getSide(index),
+                        price,
+                        quantity,
+                        requests.getMinQuantity(index),
+                        0);
+            case AMEND ->
+                new Amend(requestId, instrument, mapping.toWireId(requests.getTargetId(index)), price, quantity);
+            case CANCEL -> new Cancel(requestId, instrument, mapping.toWireId(requests.getTargetId(index)));
+        };
+    }
+
+    private Session getSession(int requestIndex) {
+        return sessionsByKey.get(Connection.getKey(requests, requestIndex));
+    }
+
+    private ScheduledExecutorService getEventLoop() {
+        return getSession(requestIndexes.getInt(0)).getExecutor();
+    }
+}

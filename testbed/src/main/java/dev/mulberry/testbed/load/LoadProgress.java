@@ -1,0 +1,175 @@
+package dev.mulberry.testbed.load;
+
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.testbed.record.RequestIndex;
+import dev.mulberry.testbed.record.RequestTable;
+import dev.mulberry.testbed.record.Response;
+import dev.mulberry.testbed.record.ResponseLog;
+import dev.mulberry.testbed.record.Schedule;
+import dev.mulberry.testbed.venue.RunClock;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Live counts that drive the progress display and decide when a phase is over. The report and the checker use none of
+ * them. Event loops update it, each for its own requests, and one other thread reads it.
+ */
+public final class LoadProgress {
+    private static final byte SENT = 1;
+    private static final byte ANSWERED = 2;
+    private static final byte ENDED = 3;
+
+    /** The histogram is shared between the loops, so only a sample of the latencies goes into it. */
+    private static final int LATENCY_SAMPLE_INTERVAL = 8;
+
+    private record SiteCounts(LongAdder withoutAnswer, LongAdder withoutOutcome, LongAdder fillReports) {
+        SiteCounts() {
+            this(new LongAdder(), new LongAdder(), new LongAdder());
+        }
+    }
+
+    private final RequestTable requests;
+    private final RequestIndex requestIndex;
+    private final byte[] states;
+    private final List<SiteCounts> sites =
+            Stream.generate(SiteCounts::new).limit(Protocol.MAX_SITE_COUNT).toList();
+    private final LongAdder responseCount = new LongAdder();
+    private final LongAdder intervalSentCount = new LongAdder();
+    private final LongAdder intervalFillCount = new LongAdder();
+    private final LongAdder intervalRejectedCount = new LongAdder();
+    private final Recorder intervalLatencyMicros = new Recorder(2);
+    private volatile long openNanos;
+
+    LoadProgress(Schedule schedule) {
+        requests = schedule.requests();
+        requestIndex = new RequestIndex(schedule);
+        states = new byte[requests.getCount()];
+    }
+
+    /** Describes the traffic since the previous call, or since the open. */
+    public String describeInterval() {
+        Histogram latencies = intervalLatencyMicros.getIntervalHistogram();
+        return String.format(
+                Locale.ROOT,
+                "%,9d requests %,9d fills %,7d rejected %,7d waiting   answer p50 %6.2f ms  p99 %7.2f ms",
+                intervalSentCount.sumThenReset(),
+                intervalFillCount.sumThenReset(),
+                intervalRejectedCount.sumThenReset(),
+                countWithoutAnswer(_ -> true),
+                latencies.getValueAtPercentile(50) / 1e3,
+                latencies.getValueAtPercentile(99) / 1e3);
+    }
+
+    public long countWithoutOutcome(IntPredicate includedSites) {
+        return sumSites(includedSites, SiteCounts::withoutOutcome);
+    }
+
+    /** Returns the number of fill reports received on the connection that sent the order or posting. */
+    public long countFillReports(IntPredicate includedSites) {
+        return sumSites(includedSites, SiteCounts::fillReports);
+    }
+
+    /** Returns the value that {@link #countFillReports} has once every fill in {@code history} is delivered. */
+    public long countExpectedFillReports(ResponseLog history, IntPredicate includedSites) {
+        IntPredicate isExpected = index -> index != RequestIndex.NOT_FOUND
+                && requests.isSent(index)
+                && includedSites.test(requests.getSite(index));
+        Response fill = new Response();
+        long count = 0;
+        for (int row = 0; row < history.getCount(); row++) {
+            history.readResponse(row, fill);
+            count += isExpected.test(findRequest(fill)) ? 1 : 0;
+            count += isExpected.test(requestIndex.findRequest(fill.counterpartyAccount, fill.otherRequestId)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    long countWithoutAnswer(IntPredicate includedSites) {
+        return sumSites(includedSites, SiteCounts::withoutAnswer);
+    }
+
+    long getResponseCount() {
+        return responseCount.sum();
+    }
+
+    int findRequest(Response response) {
+        return requestIndex.findRequest(response.account, response.requestId);
+    }
+
+    void startIntervals(RunClock clock) {
+        openNanos = clock.openNanos();
+        List.of(intervalSentCount, intervalFillCount, intervalRejectedCount).forEach(LongAdder::reset);
+    }
+
+    void countSentRequest(int index) {
+        SiteCounts site = sites.get(requests.getSite(index));
+        states[index] = SENT;
+        site.withoutAnswer().increment();
+        site.withoutOutcome().increment();
+        intervalSentCount.increment();
+    }
+
+    void countResponse(Response response) {
+        responseCount.increment();
+        if (response.kind == Response.Kind.CONFIRMATION) {
+            return;
+        }
+        if (response.type == ReportType.CANCELLED) {
+            int target = requestIndex.findRequest(response.account, response.otherRequestId);
+            if (isSentOnConnection(target, response)) {
+                countOutcome(target, response);
+            }
+        }
+        int index = findRequest(response);
+        if (!isSentOnConnection(index, response)) {
+            return;
+        }
+        if (response.type == ReportType.FILL) {
+            sites.get(response.site).fillReports().increment();
+            intervalFillCount.add(response.maker ? 0 : 1);
+        } else if (response.type == ReportType.REJECTED) {
+            intervalRejectedCount.increment();
+        }
+        countFirstAnswer(index, response);
+        if (response.isOutcome()) {
+            countOutcome(index, response);
+        }
+    }
+
+    private boolean isSentOnConnection(int index, Response response) {
+        return index != RequestIndex.NOT_FOUND && requests.getSite(index) == response.site;
+    }
+
+    private void countFirstAnswer(int index, Response response) {
+        if (states[index] == SENT) {
+            states[index] = ANSWERED;
+            sites.get(response.site).withoutAnswer().decrement();
+            long intendedNanos = requests.getTimeNanos(index);
+            if (index % LATENCY_SAMPLE_INTERVAL == 0 && intendedNanos >= 0) {
+                intervalLatencyMicros.recordValue((response.receivedNanos - openNanos - intendedNanos) / 1_000);
+            }
+        }
+    }
+
+    private void countOutcome(int index, Response response) {
+        if (states[index] == ANSWERED) {
+            states[index] = ENDED;
+            sites.get(response.site).withoutOutcome().decrement();
+        }
+    }
+
+    private long sumSites(IntPredicate includedSites, Function<SiteCounts, LongAdder> counter) {
+        return IntStream.range(0, sites.size())
+                .filter(includedSites)
+                .mapToLong(site -> counter.apply(sites.get(site)).sum())
+                .sum();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.mulberry.testbed.record;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Fixed-size rows in native memory, allocated in small chunks so that growth never copies. One thread appends. */
+final class RowTable implements AutoCloseable {
+    private static final int CHUNK_SHIFT = 12;
+    private static final int ROWS_PER_CHUNK = 1 << CHUNK_SHIFT;
+
+    private final Arena arena = Arena.ofShared();
+    private final List<UnsafeBuffer> chunks = new ArrayList<>();
+    private final int rowBytes;
+    private final byte[] transferBuffer;
+    private int rowCount;
+
+    RowTable(int rowBytes) {
+        this.rowBytes = rowBytes;
+        transferBuffer = new byte[rowBytes];
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Allocates and zeroes memory now, so that appending up to {@code capacity} rows causes no page faults. */
+    void ensureCapacity(long capacity) {
+        while ((long) chunks.size() * ROWS_PER_CHUNK < capacity) {
+            MemorySegment chunk = arena.allocate((long) rowBytes * ROWS_PER_CHUNK, Long.BYTES);
+            chunks.add(new UnsafeBuffer(chunk.address(), (int) chunk.byteSize()));
+        }
+    }
+
+    /** Appends {@code count} zeroed rows and returns the index of the first. */
+    int appendRows(int count) {
+        int firstRow = rowCount;
+        rowCount = Math.addExact(rowCount, count);
+        ensureCapacity(rowCount);
+        return firstRow;
+    }
+
+    MutableDirectBuffer getChunk(int row) {
+        return chunks.get(row >>> CHUNK_SHIFT);
+    }
+
+    /** Returns the offset of {@code row} within its chunk. */
+    int getOffset(int row) {
+        return (row & (ROWS_PER_CHUNK - 1)) * rowBytes;
+    }
+
+    void writeRow(int row, DataOutputStream output) throws IOException {
+        getChunk(row).getBytes(getOffset(row), transferBuffer);
+        output.write(transferBuffer);
+    }
+
+    void readRow(int row, DataInputStream input) throws IOException {
+        input.readFully(transferBuffer);
+        getChunk(row).putBytes(getOffset(row), transferBuffer);
+    }
+
+    @Override
+    public void close() {
+        chunks.clear();
+        arena.close();
+    }
+}
