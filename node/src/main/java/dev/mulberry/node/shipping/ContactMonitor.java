@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Tells the engine whether one other site can be reached, and votes to fence it when neither this site nor the third is
- * in contact with it. Both are policy: a wrong judgement moves quota needlessly, and cannot oversell.
+ * in contact with it. A site that answers but cannot log events counts as out of contact, since quota is as stranded
+ * there. Both are policy: a wrong judgement moves quota needlessly, and cannot oversell.
  */
 final class ContactMonitor {
     /** Long enough to outlast a failover or a short outage, and short enough to reclaim a reserve within 5 s. */
@@ -22,7 +23,7 @@ final class ContactMonitor {
     private final SiteLink thirdSite;
     private final CommandWriter commands = new CommandWriter();
     private final LongAdder fenceVoteCounter;
-    private long routedNanos;
+    private long activeNanos;
 
     ContactMonitor(Shard shard, SiteLinks links, int site, long nowNanos) {
         this.shard = shard;
@@ -30,7 +31,7 @@ final class ContactMonitor {
         direct = links.getLink(site);
         thirdSite = links.getThirdSiteLink(site);
         fenceVoteCounter = shard.getNodeContext().getCounters().getCounter("shipping_fence_votes");
-        routedNanos = nowNanos;
+        activeNanos = nowNanos;
     }
 
     SiteLinkStatus.Route getRoute(long nowNanos) {
@@ -45,20 +46,27 @@ final class ContactMonitor {
     }
 
     boolean isSilent(long nowNanos) {
-        return direct.getSilenceNanos(nowNanos) >= FENCE_TIMEOUT_NANOS;
+        return nowNanos - activeNanos >= FENCE_TIMEOUT_NANOS;
     }
 
     void proposeChanges(long nowNanos) {
-        switch (getRoute(nowNanos)) {
-            case DIRECT -> reportRoute(direct, direct.getRoundTripNanos(), nowNanos);
-            case RELAYED -> reportRoute(thirdSite, 2 * thirdSite.getRoundTripNanos(), nowNanos);
-            case NONE -> reportSilence(nowNanos);
+        SiteLinkStatus.Route route = getRoute(nowNanos);
+        if (route == SiteLinkStatus.Route.DIRECT && !direct.getView(site).silent()) {
+            activeNanos = nowNanos - direct.getSilenceNanos(nowNanos);
+            reportRoute(direct, direct.getRoundTripNanos());
+        } else if (route == SiteLinkStatus.Route.RELAYED
+                && !thirdSite.getView(site).silent()) {
+            // The third site vouches only for a contact within its timeout.
+            activeNanos = Math.max(activeNanos, nowNanos - SiteLink.CONTACT_TIMEOUT_NANOS);
+            reportRoute(thirdSite, 2 * thirdSite.getRoundTripNanos());
+        } else {
+            reportSilence(nowNanos);
         }
     }
 
     /** A site that returns is reachable only once the backlogs are gone, since a quota request would wait behind them. */
-    private void reportRoute(SiteLink firstHop, long roundTripNanos, long nowNanos) {
-        routedNanos = nowNanos;
+    private void reportRoute(SiteLink firstHop, long roundTripNanos) {
+
         ShardEngine engine = shard.getEngine();
         boolean hasChanged;
         if (engine.isReachable(site)) {
@@ -77,9 +85,8 @@ final class ContactMonitor {
 
     private void reportSilence(long nowNanos) {
         ShardEngine engine = shard.getEngine();
-        long silenceNanos =
-                Math.min(direct.getSilenceNanos(nowNanos), nowNanos - routedNanos + SiteLink.CONTACT_TIMEOUT_NANOS);
-        if (engine.isReachable(site) && direct.isTimedOut(nowNanos)) {
+        long silenceNanos = nowNanos - activeNanos;
+        if (engine.isReachable(site) && silenceNanos >= SiteLink.CONTACT_TIMEOUT_NANOS) {
             proposeCommand(commands.writeSiteContact(site, false, 0, silenceNanos));
         }
         if (isSilent(nowNanos)

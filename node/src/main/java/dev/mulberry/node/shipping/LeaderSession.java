@@ -11,6 +11,7 @@ import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
@@ -155,7 +156,7 @@ final class LeaderSession {
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
                         && node.getClockGuard().hasReference(),
-                isRemote && getPeer(site).contact.isSilent(nowNanos),
+                isRemote ? getPeer(site).contact.isSilent(nowNanos) : !(rollbackCheck.hasPassed() && shard.canStamp()),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 
@@ -164,9 +165,13 @@ final class LeaderSession {
         int site = peer.link.getSite();
         int localSite = shard.getNodeContext().getSite();
         int incarnation = engine.getIncarnation(site);
-        long cutoffIndex = engine.getCutoffIndex(site, incarnation);
+        List<Long> cutoffIndexes = IntStream.rangeClosed(0, incarnation)
+                .mapToObj(closed -> engine.getCutoffIndex(site, closed))
+                .filter(index -> index != ShardEngine.NO_CUTOFF)
+                .toList();
         return new SiteLinkStatus(
                 shard.getShardId(),
+                localSite,
                 site,
                 incarnation,
                 getCondition(site),
@@ -182,7 +187,8 @@ final class LeaderSession {
                                 - Math.max(
                                         engine.getImportedIndex(site, localSite),
                                         peer.link.getView(localSite).log().committedIndex())),
-                cutoffIndex == ShardEngine.NO_CUTOFF ? SiteLinkStatus.NO_CUTOFF : cutoffIndex);
+                engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
+                cutoffIndexes);
     }
 
     private SiteLinkStatus.Condition getCondition(int site) {

@@ -22,6 +22,7 @@ final class RollbackCheck {
     private final int localSite;
     private final LongAdder rollbackCounter;
     private boolean isRolledBack;
+    private boolean hasPassed;
 
     RollbackCheck(Shard shard, SiteLinks links) {
         this.shard = shard;
@@ -33,6 +34,10 @@ final class RollbackCheck {
     /** Returns whether another site holds events of this site that this leader does not have. */
     boolean isRolledBack() {
         return isRolledBack;
+    }
+
+    boolean hasPassed() {
+        return hasPassed;
     }
 
     /** Compares the origin log with the other sites' latest answers, and allows or forbids new events. */
@@ -50,7 +55,15 @@ final class RollbackCheck {
         if (group.isRollbackPossible() && !hasConflict && !isAwaited(links.first()) && !isAwaited(links.second())) {
             group.confirmNoRollback();
         }
-        shard.setOriginLogVerified(!group.isRollbackPossible() && !hasConflict);
+        boolean isRejected = reportsRetirement(links.first()) || reportsRetirement(links.second());
+        hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected;
+        shard.setOriginLogVerified(hasPassed);
+    }
+
+    private boolean reportsRetirement(SiteLink link) {
+        ShardEngine engine = shard.getEngine();
+        return !link.isRetired(engine)
+                && link.getView(localSite).isRetired(SiteMembership.getAdmittedIncarnation(engine, localSite));
     }
 
     /** A replacement site legitimately lacks its predecessor's events until it has imported them. */

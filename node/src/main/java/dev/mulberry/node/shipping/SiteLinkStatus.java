@@ -1,5 +1,7 @@
 package dev.mulberry.node.shipping;
 
+import java.util.List;
+
 /**
  * The replication between a shard's leader and one other site, for operators.
  *
@@ -7,10 +9,12 @@ package dev.mulberry.node.shipping;
  * @param roundTripNanos the last measured round trip of the direct link, or 0
  * @param importLagEvents events of {@code site} that are known to exist and are not yet imported here
  * @param exportLagEvents events of the local site that {@code site} is not known to have imported
- * @param cutoffIndex where the log of a retired incarnation was closed, or {@link #NO_CUTOFF}
+ * @param strandedQuantity the share and reserve of {@code site} while it is unreachable, otherwise 0
+ * @param cutoffIndexes by incarnation, the last index of each closed log of {@code site}
  */
 public record SiteLinkStatus(
         int shardId,
+        int localSite,
         int site,
         int incarnation,
         Condition condition,
@@ -18,8 +22,8 @@ public record SiteLinkStatus(
         long roundTripNanos,
         long importLagEvents,
         long exportLagEvents,
-        long cutoffIndex) {
-    public static final long NO_CUTOFF = -1;
+        long strandedQuantity,
+        List<Long> cutoffIndexes) {
 
     /** How events travel between the two sites. */
     public enum Route {

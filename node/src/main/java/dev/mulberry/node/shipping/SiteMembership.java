@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Carries orders to retire and replace sites into a shard's command log.
  *
  * <p>Orders about another site come from reference data. Orders about this site come from the other sites' heartbeats,
- * which are the one thing that a retired site still receives: a shard with any state learns that it is retired, and an
- * empty one learns which incarnation it is.
+ * which are the one thing that a retired site still receives: a shard with any state learns that it is retired, and a
+ * new one learns which incarnation it is.
  */
 final class SiteMembership {
     private static final Logger LOG = LoggerFactory.getLogger(SiteMembership.class);
@@ -69,12 +69,13 @@ final class SiteMembership {
 
     private void followPeerView(ShardEngine engine, SiteView view) {
         int incarnation = getAdmittedIncarnation(engine, localSite);
-        if (view.incarnation() < incarnation || (view.incarnation() == incarnation && !view.retired())) {
+        if (!view.isRetired(incarnation)) {
             return;
         }
-        boolean isEmpty =
-                IntStream.range(0, NodeId.MAX_SITE_COUNT).allMatch(origin -> engine.getLastIndex(origin) == 0);
-        if (!isEmpty) {
+        boolean isNew = shard.getRaftGroup().isRollbackPossible()
+                && !shard.getNodeContext().getReferenceData().isOwnInstallationRetired()
+                && IntStream.range(0, NodeId.MAX_SITE_COUNT).allMatch(origin -> engine.getLastIndex(origin) == 0);
+        if (!isNew) {
             LOG.error(
                     "Shard {} stops filling: incarnation {} of this site has been retired",
                     shard.getShardId(),

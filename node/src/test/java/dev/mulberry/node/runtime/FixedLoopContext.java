@@ -1,0 +1,22 @@
+package dev.mulberry.node.runtime;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.storage.BackgroundExecutor;
+import java.util.random.RandomGenerator;
+
+/** A loop context for tests that do their own polling. The components are named to implement the interface. */
+public record FixedLoopContext(
+        int getAddress,
+        TimeSource getTimeSource,
+        Transport getTransport,
+        BackgroundExecutor getBackgroundExecutor,
+        RandomGenerator getRandom)
+        implements LoopContext {
+    @Override
+    public BackgroundExecutor getSnapshotExecutor() {
+        return getBackgroundExecutor;
+    }
+
+    @Override
+    public void wake() {}
+}

@@ -1,0 +1,248 @@
+package dev.mulberry.node.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.clock.ReferenceSource;
+import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.engine.ImportResult;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.FixedLoopContext;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.raft.RaftSettings;
+import dev.mulberry.raft.SnapshotMetadata;
+import dev.mulberry.storage.ManualExecutor;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistorySettings;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.ShardHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A shard leader with the real engine, history and shipping, whose command log commits every entry after one step. */
+final class FakeShard implements Shard, EngineListener {
+    final SiteLinkTable statusTable = new SiteLinkTable();
+
+    private final ThreeSites sites;
+    private final int site;
+    private final ManualExecutor executor = new ManualExecutor();
+    private final EntryWriter entry = new EntryWriter();
+    private final List<byte[]> commandLog = new ArrayList<>();
+    private final Map<EventType, Integer> ownEventCounts = new EnumMap<>(EventType.class);
+    private final ShardEngine engine;
+    private final ShardHistory history;
+    private final RaftGroup raftGroup;
+    private NodeContext node;
+    private ShippingService service;
+    private boolean isOriginLogVerified;
+    private long proposedBytes;
+    private long deadlineNanos;
+    private long clockOffsetNanos;
+
+    /** Starts a site whose replicas have all restarted with {@code committedEntries} on their disks. */
+    FakeShard(ThreeSites sites, int site, List<byte[]> committedEntries) {
+        this.sites = sites;
+        this.site = site;
+        engine = new ShardEngine(EngineSettings.createDefault(site, 3), this);
+        raftGroup =
+                new RaftGroup(NodeId.of(site, 1), RaftSettings.DEFAULTS, null, sites.random, SnapshotMetadata.EMPTY);
+        try {
+            history = ShardHistory.open(
+                    new MemoryFileSystem(),
+                    executor,
+                    HistorySettings.DEFAULT.scaleDown(sites.bufferScale),
+                    0,
+                    Collections.nCopies(3, LogPosition.START),
+                    () -> {});
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        startService(1);
+        committedEntries.forEach(this::applyEntry);
+        service.onLeadershipGained();
+    }
+
+    /** Moves the leadership to the next node, and loses the uncommitted entry. */
+    void failOver() {
+        service.onLeadershipLost();
+        entry.reset();
+        startService(NodeId.getNumber(node.getNodeId()) % 3 + 1);
+        service.onLeadershipGained();
+    }
+
+    /** Shifts the wall time of later entries, as wrong NTP servers at this site would. */
+    void setClockOffset(Duration offset) {
+        clockOffsetNanos = offset.toNanos();
+    }
+
+    void deliverMessage(int source, int destination, byte[] message) {
+        if (Address.getNodeId(destination) == node.getNodeId()) {
+            service.onMessage(source, new UnsafeBuffer(message), 0, message.length);
+            requestPoll();
+        }
+    }
+
+    void runStep() {
+        long nowNanos = sites.getMonotonicNanos();
+        if (entry.hasCommands() || (isOriginLogVerified && engine.getNextDeadlineNanos() <= nowNanos)) {
+            entry.writeHeader(sites.getWallNanos() + clockOffsetNanos, nowNanos, isOriginLogVerified);
+            byte[] bytes = new byte[entry.getLength()];
+            entry.getBuffer().getBytes(0, bytes);
+            entry.reset();
+            applyEntry(bytes);
+        }
+        executor.runPendingTasks();
+        for (int pollCount = 0; deadlineNanos <= nowNanos; pollCount++) {
+            assertThat(pollCount).as("polls without waiting").isLessThan(10_000);
+            deadlineNanos = service.poll(nowNanos);
+        }
+    }
+
+    List<byte[]> copyCommandLog() {
+        return List.copyOf(commandLog);
+    }
+
+    int countOwnEvents(EventType type) {
+        return ownEventCounts.getOrDefault(type, 0);
+    }
+
+    long getCounter(String name) {
+        return node.getCounters().getCounter(name).sum();
+    }
+
+    SiteLinkStatus getStatus(int remoteSite) {
+        return statusTable.getStatuses().stream()
+                .filter(status -> status.site() == remoteSite)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public void onEvent(int origin, long index, long runningHash, Event event) {
+        history.getLog(origin)
+                .append(new HistoryEvent()
+                        .setPosition(index, runningHash)
+                        .setTimestamp(event.getTimestamp())
+                        .setBytes(event.getBuffer(), event.getOffset(), event.getLength()));
+        if (origin == site) {
+            ownEventCounts.merge(event.getType(), 1, Integer::sum);
+        }
+        service.onEvent(origin, index, runningHash, event);
+    }
+
+    @Override
+    public void onImport(int origin, int sourceSite, ImportResult result) {
+        service.onImport(origin, sourceSite, result);
+    }
+
+    @Override
+    public int getShardId() {
+        return 0;
+    }
+
+    @Override
+    public NodeContext getNodeContext() {
+        return node;
+    }
+
+    @Override
+    public LoopContext getLoopContext() {
+        return new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), sites, sites.network, executor, sites.random);
+    }
+
+    @Override
+    public ShardEngine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public ShardHistory getHistory() {
+        return history;
+    }
+
+    @Override
+    public RaftGroup getRaftGroup() {
+        return raftGroup;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public void propose(DirectBuffer command, int offset, int length) {
+        entry.appendCommand(command, offset, length);
+        proposedBytes += Integer.BYTES + length;
+    }
+
+    @Override
+    public long getProposedBytes() {
+        return proposedBytes;
+    }
+
+    @Override
+    public void setOriginLogVerified(boolean verified) {
+        isOriginLogVerified = verified;
+    }
+
+    @Override
+    public long getUnappliedBytes() {
+        return (long) entry.getLength() - EntryWriter.HEADER_BYTES;
+    }
+
+    @Override
+    public boolean canStamp() {
+        return true;
+    }
+
+    @Override
+    public boolean send(int destination, DirectBuffer buffer, int offset, int length) {
+        return sites.network.send(Address.ofShard(node.getNodeId(), 0), destination, buffer, offset, length);
+    }
+
+    @Override
+    public void requestPoll() {
+        deadlineNanos = 0;
+    }
+
+    private void applyEntry(byte[] bytes) {
+        commandLog.add(bytes);
+        engine.apply(new UnsafeBuffer(bytes), 0, bytes.length);
+        requestPoll();
+    }
+
+    private void startService(int nodeNumber) {
+        ClockGuard guard = new ClockGuard(sites);
+        guard.publishReference(
+                new TimeEstimate(sites.getMonotonicNanos(), sites.getWallNanos(), 0), ReferenceSource.ALL_SITES);
+        node = new NodeContext(
+                NodeId.of(site, nodeNumber),
+                ThreeSites.TOPOLOGY,
+                new NodeSettings(1, 1, 1 << 20, sites.bufferScale),
+                guard,
+                sites.referenceData);
+        service = new ShippingService(this, statusTable);
+        requestPoll();
+    }
+}

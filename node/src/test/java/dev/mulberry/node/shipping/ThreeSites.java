@@ -1,0 +1,160 @@
+package dev.mulberry.node.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.control.SiteState;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One shard at each of three sites, in virtual time that advances by a millisecond per step. */
+final class ThreeSites implements TimeSource {
+    static final int A = 0;
+    static final int B = 1;
+    static final int C = 2;
+    static final Topology TOPOLOGY = new Topology(
+            3,
+            1,
+            3,
+            IntStream.range(0, 9)
+                    .mapToObj(index -> NodeId.of(index / 3, index % 3 + 1))
+                    .toList());
+
+    private static final int DEALER = 1;
+    private static final int TRADER = 2;
+    private static final int INSTRUMENT = 0;
+    private static final long PRICE = 100;
+    private static final int TIMEOUT_MILLIS = 60_000;
+
+    final int bufferScale;
+    final RandomGenerator random;
+    final FakeNetwork network;
+    ReferenceData referenceData = ReferenceData.createInitial(3, SecretHash.hashSecret(Secrets.generateSecret()));
+
+    private final FakeShard[] shards = new FakeShard[3];
+    private final CommandWriter commands = new CommandWriter();
+    private long nowMillis = 1;
+    private long lastRequestId;
+
+    ThreeSites(long seed, int bufferScale) {
+        this.bufferScale = bufferScale;
+        random = new SplittableRandom(seed);
+        network = new FakeNetwork(this, random);
+        Arrays.setAll(shards, site -> new FakeShard(this, site, List.of()));
+        advanceMillis(500);
+    }
+
+    @Override
+    public long getWallNanos() {
+        return TimeUnit.SECONDS.toNanos(1_800_000_000) + getMonotonicNanos();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    }
+
+    FakeShard getShard(int site) {
+        return shards[site];
+    }
+
+    ShardEngine getEngine(int site) {
+        return shards[site].getEngine();
+    }
+
+    void restartSite(int site, List<byte[]> commandLog) {
+        shards[site] = new FakeShard(this, site, commandLog);
+    }
+
+    /** Gives the operator's order about {@code site} to the other two sites, and to any that starts later. */
+    void orderSiteState(int site, SiteState state) {
+        referenceData = referenceData.withSiteState(site, state);
+        shards[(site + 1) % 3].getNodeContext().setReferenceData(referenceData);
+        shards[(site + 2) % 3].getNodeContext().setReferenceData(referenceData);
+    }
+
+    /** Returns the request id of the new offer. */
+    long postOffer(int site, long quantity) {
+        proposeCommand(site, commands.writePost(DEALER, ++lastRequestId, INSTRUMENT, Side.SELL, PRICE, quantity, 0, 0));
+        return lastRequestId;
+    }
+
+    void cancelOffer(int site, long offerId) {
+        proposeCommand(site, commands.writeCancel(DEALER, ++lastRequestId, INSTRUMENT, offerId));
+    }
+
+    void sendBuyOrder(int site, long quantity) {
+        proposeCommand(
+                site,
+                commands.writeOrder(
+                        TRADER, ++lastRequestId, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, quantity, 0, 250));
+    }
+
+    boolean isFillable(int site, long offerId) {
+        return getEngine(site).isFillable(DEALER, offerId, INSTRUMENT);
+    }
+
+    /** Sends {@code ordersPerMillisecond} orders of one unit to every site for {@code durationMillis}. */
+    void runLoad(int durationMillis, int ordersPerMillisecond) {
+        for (int step = 0; step < durationMillis; step++) {
+            for (int order = 0; order < 3 * ordersPerMillisecond; order++) {
+                sendBuyOrder(order % 3, 1);
+            }
+            advanceMillis(1);
+        }
+    }
+
+    void advanceMillis(int durationMillis) {
+        for (int step = 0; step < durationMillis; step++) {
+            nowMillis++;
+            network.deliverDueMessages(message -> shards[Address.getSite(message.destination())].deliverMessage(
+                    message.source(), message.destination(), message.bytes()));
+            Arrays.stream(shards).forEach(FakeShard::runStep);
+        }
+    }
+
+    /** Returns the virtual milliseconds until {@code condition} held. */
+    int waitUntil(BooleanSupplier condition) {
+        int elapsedMillis = 0;
+        while (!condition.getAsBoolean()) {
+            assertThat(++elapsedMillis).as("milliseconds waited").isLessThan(TIMEOUT_MILLIS);
+            advanceMillis(1);
+        }
+        return elapsedMillis;
+    }
+
+    void waitUntilConverged() {
+        advanceMillis(1);
+        waitUntil(() -> IntStream.range(0, 3)
+                .allMatch(origin -> getEngine(A).getRunningHash(origin)
+                                == getEngine(B).getRunningHash(origin)
+                        && getEngine(A).getRunningHash(origin) == getEngine(C).getRunningHash(origin)));
+    }
+
+    /** Sends one order and returns the virtual milliseconds until its site knows it to be confirmed. */
+    int measureConfirmation(int site) {
+        sendBuyOrder(site, 1);
+        advanceMillis(1);
+        long index = getEngine(site).getLastIndex(site);
+        return 1 + waitUntil(() -> getEngine(site).getConfirmedIndex(site) >= index);
+    }
+
+    private void proposeCommand(int site, int length) {
+        shards[site].propose(commands.getBuffer(), 0, length);
+    }
+}
