@@ -1,0 +1,13 @@
+# History files
+
+**Problem.** A node stores up to a billion events a day in 192 logs. Shipping reads their ends every few milliseconds, catch-up reads old ranges, and a reconnecting client reads one account's events. Memory must not grow with the history.
+
+**Index.** A per-block index in memory would grow by 600,000 entries a day, and an index file would double the writes and syncs. The file name is the only index: it holds the position and time at which an 8 MiB segment starts, and a read walks the block headers of that one segment.
+
+**Accounts.** Per-account posting lists would need their own files and compaction. Each block has a Bloom filter instead, at 1.5 bytes per event. With 9,000 equally active traders a block of 1,638 events really contains 17% of them, so no block-level index can do much better; a test holds the filter to 21%. Each of 400 dealers is in nearly every block, so one scan takes a set of accounts.
+
+**Damage.** Cutting a log at the first bad block and fetching the rest reuses the path that rebuilds an empty disk. But if three replicas are damaged in three different blocks, three cuts would destroy events that each still held. The cut-off segments are therefore moved to `quarantine/`, not deleted.
+
+**A snapshot inside a block.** Truncating that block and writing its start again would leave a window in which a second power cut loses events that the write-ahead log no longer has. Recovery instead installs a new segment that starts with the shortened block, by rename.
+
+**Found by a test.** After a disk stall the tail kept up to 64 written blocks until the next block was sealed, which on an idle log is never. It now shrinks as each write completes.
