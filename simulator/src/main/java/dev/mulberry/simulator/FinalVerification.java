@@ -1,0 +1,80 @@
+package dev.mulberry.simulator;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.check.ConvergenceChecker;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a healed cluster must do: converge, trade again at every site, and end with no posting or request left over. */
+final class FinalVerification {
+    /** Better than any price in the book, so that the probe order meets the probe posting. */
+    private static final long PROBE_PRICE = 1;
+
+    private final Simulation simulation;
+    private final ConvergenceChecker checker;
+
+    FinalVerification(Simulation simulation, ConvergenceChecker checker) {
+        this.simulation = simulation;
+        this.checker = checker;
+    }
+
+    void verifyCluster() {
+        simulation.runUntilNone(checker::findDifference);
+        checker.checkStates(simulation.getInstruments());
+        verifyProgress();
+        simulation.getClients().forEach(client -> client.send(MassCancel::ofAllInstruments));
+        simulation.runUntilNone(() -> checker.findDifference().or(checker::findLiveState));
+        checker.startHistoryCheck();
+        simulation.runUntil("every replica's history is read", checker::isHistoryChecked);
+        IntStream.range(0, simulation.getCluster().getSettings().shardCount()).forEach(this::verifyDigests);
+    }
+
+    private void verifyProgress() {
+        List<String> siteNames = simulation.getLiveSiteNames();
+        SimulatedClient dealer = simulation.connectDealer(siteNames.getLast());
+        List<SimulatedClient> traders =
+                siteNames.stream().map(simulation::connectTrader).toList();
+        simulation
+                .getInstruments()
+                .forEach(instrument -> dealer.send(id -> Post.offer(id, instrument, PROBE_PRICE, 300)));
+        simulation.runUntilNone(checker::findDifference);
+        List<TrackedRequest<Order>> orders = new ArrayList<>();
+        for (Instrument instrument : simulation.getInstruments()) {
+            traders.forEach(trader -> orders.add(trader.send(id -> Order.buy(id, instrument, PROBE_PRICE, 10))));
+        }
+        for (TrackedRequest<Order> order : orders) {
+            long filledQuantity = simulation.awaitOutcome(order).getFilledQuantity();
+            require(
+                    filledQuantity == order.getRequest().quantity(),
+                    "healed cluster answers %s to %s",
+                    order.getReason(),
+                    order);
+        }
+    }
+
+    private void verifyDigests(int shardId) {
+        long frontier = readDigests(shardId, 0)
+                .mapToLong(HistoryDigest::throughTimestamp)
+                .min()
+                .orElseThrow();
+        List<HistoryDigest> digests = readDigests(shardId, frontier).toList();
+        require(digests.stream().map(HistoryDigest::digest).distinct().count() == 1, "digests differ: %s", digests);
+    }
+
+    private Stream<HistoryDigest> readDigests(int shardId, long throughTimestamp) {
+        return simulation.getLiveSiteNames().stream()
+                .map(site -> simulation.getOperator(site).sendQuery(Queries.readDigest(shardId, throughTimestamp)))
+                .map(simulation::awaitResult);
+    }
+}

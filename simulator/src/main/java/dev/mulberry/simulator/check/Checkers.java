@@ -1,0 +1,130 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.simulator.runtime.Recorder;
+import dev.mulberry.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Connects the safety checkers to the replicas and the clients of one simulation. */
+public final class Checkers {
+    private final CommittedLogs logs = new CommittedLogs();
+    private final EscrowChecker escrowChecker = new EscrowChecker(logs);
+    private final TimestampChecker timestampChecker = new TimestampChecker();
+    private final RequestChecker requestChecker = new RequestChecker();
+    private final List<SessionChecker> sessionCheckers = new ArrayList<>();
+    private final Scheduler scheduler;
+    private final Recorder recorder;
+
+    public Checkers(Scheduler scheduler, Recorder recorder) {
+        this.scheduler = scheduler;
+        this.recorder = recorder;
+    }
+
+    public CommittedLogs getLogs() {
+        return logs;
+    }
+
+    public ShardService createReplicaObserver(Shard shard) {
+        return new ReplicaObserver(shard);
+    }
+
+    public SessionChecker createSessionChecker(int accountId) {
+        SessionChecker checker = new SessionChecker(this, recorder, accountId);
+        sessionCheckers.add(checker);
+        return checker;
+    }
+
+    /** Records that new, empty nodes take the place of a lost site. */
+    public void recordSiteReplacement(int site) {
+        timestampChecker.forgetSite(site);
+    }
+
+    List<SessionChecker> getSessionCheckers() {
+        return sessionCheckers;
+    }
+
+    EscrowChecker getEscrowChecker() {
+        return escrowChecker;
+    }
+
+    RequestChecker getRequestChecker() {
+        return requestChecker;
+    }
+
+    void recordRequest(TrackedRequest<?> tracked) {
+        requestChecker.recordRequest(tracked, scheduler.getWallNanos());
+    }
+
+    private final class ReplicaObserver implements ShardService {
+        private final Shard shard;
+
+        ReplicaObserver(Shard shard) {
+            this.shard = shard;
+        }
+
+        @Override
+        public void onEvent(int origin, long index, long runningHash, Event event) {
+            int site = shard.getNodeContext().getSite();
+            ShardEngine engine = shard.getEngine();
+            if (!logs.recordApplication(site, shard.getShardId(), origin, index, runningHash)) {
+                long position = LogPosition.pack(engine.getIncarnationAt(origin, index), index);
+                checkCommit(
+                        site,
+                        new CommittedEvent(
+                                new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event)));
+            }
+            timestampChecker.checkApplication(site, shard.getShardId(), origin, index, event, engine.getFrontier());
+        }
+
+        @Override
+        public void onLeadershipGained() {
+            String nodeName = NodeId.formatName(shard.getNodeContext().getNodeId());
+            recorder.recordOccurrence(
+                    "shard.leaders",
+                    nodeName,
+                    "shard",
+                    shard.getShardId(),
+                    "term",
+                    shard.getRaftGroup().getTerm());
+        }
+
+        @Override
+        public int getSchemaId() {
+            return MessageHeaders.NO_SCHEMA;
+        }
+
+        @Override
+        public long poll(long nowNanos) {
+            return Loop.NO_DEADLINE;
+        }
+
+        private void checkCommit(int site, CommittedEvent committed) {
+            recorder.recordOccurrence("event." + committed.event().getType(), committed);
+            logs.addEvent(site, committed);
+            timestampChecker.checkCommit(committed, scheduler.getWallNanos());
+            requestChecker.checkCommit(committed);
+            escrowChecker.checkCommit(committed);
+        }
+
+        private static Event copyEvent(Event event) {
+            byte[] bytes = new byte[event.getLength()];
+            event.getBuffer().getBytes(event.getOffset(), bytes);
+            Event copy = new Event();
+            require(EventCodec.decode(new UnsafeBuffer(bytes), 0, bytes.length, copy), "cannot decode %s", event);
+            return copy;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.node.runtime.NodeId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one true copy of every origin log, built from the first replica that applies each event.
+ *
+ * <p>Every later application, by any replica at any site after any restart, must match it. A committed event that is
+ * lost therefore shows as soon as another event takes its index.
+ */
+public final class CommittedLogs {
+    /** The running hash covers the whole prefix, so this identifies an event without knowing its incarnation. */
+    private record Prefix(int shard, int origin, long index, long runningHash) {}
+
+    private final Map<Prefix, CommittedEvent> eventsByPrefix = new HashMap<>();
+    private final Map<EventId, CommittedEvent> eventsById = new LinkedHashMap<>();
+    private final Set<EventId> importedIds = new HashSet<>();
+    private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
+
+    /** Declares the current incarnation of {@code site} lost, which allows its unconfirmed events to disappear. */
+    public void declareSiteLost(int site) {
+        lostIncarnationCounts[site]++;
+    }
+
+    /** Returns the events of all logs in the order of their commits, which is a causal order. */
+    public Collection<CommittedEvent> getEvents() {
+        return Collections.unmodifiableCollection(eventsById.values());
+    }
+
+    /** Returns whether a site other than the origin has committed the event. */
+    public boolean isImported(EventId id) {
+        return importedIds.contains(id);
+    }
+
+    /** Returns whether the event must reach every site. */
+    boolean mustSurvive(CommittedEvent event) {
+        return !isFromLostSite(event) || isImported(event.id());
+    }
+
+    boolean isFromLostSite(CommittedEvent event) {
+        return event.getIncarnation() < getLossCount(event.id().origin());
+    }
+
+    int getLossCount(int site) {
+        return lostIncarnationCounts[site];
+    }
+
+    @Nullable
+    CommittedEvent findEvent(EventId id) {
+        return eventsById.get(id);
+    }
+
+    /** Records that {@code site} applied an event, and returns false if no site has applied it before. */
+    boolean recordApplication(int site, int shard, int origin, long index, long runningHash) {
+        CommittedEvent known = eventsByPrefix.get(new Prefix(shard, origin, index, runningHash));
+        if (known != null && site != origin) {
+            importedIds.add(known.id());
+        }
+        return known != null;
+    }
+
+    void addEvent(int site, CommittedEvent event) {
+        EventId id = event.id();
+        require(site == id.origin(), "site %d imported an event that its origin never committed: %s", site, event);
+        CommittedEvent previous = eventsById.put(id, event);
+        require(previous == null, "committed event was replaced: first %s, then %s", previous, event);
+        eventsByPrefix.put(new Prefix(id.shard(), id.origin(), event.getIndex(), event.runningHash()), event);
+    }
+}

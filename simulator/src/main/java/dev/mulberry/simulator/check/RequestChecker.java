@@ -1,0 +1,103 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.runtime.Violation;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused. */
+final class RequestChecker {
+    private static final class Execution {
+        final TrackedRequest<?> tracked;
+        final long sentWallNanos;
+
+        @Nullable
+        Reason refusal;
+
+        boolean hasStarted;
+        long filledQuantity;
+
+        Execution(TrackedRequest<?> tracked, long sentWallNanos) {
+            this.tracked = tracked;
+            this.sentWallNanos = sentWallNanos;
+        }
+    }
+
+    private final Map<RequestKey, Execution> executions = new HashMap<>();
+
+    void recordRequest(TrackedRequest<?> tracked, long trueWallNanos) {
+        executions.putIfAbsent(
+                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
+                new Execution(tracked, trueWallNanos));
+    }
+
+    /** Checks a rejection that tells the client that the request changed nothing. */
+    void checkRefusal(int accountId, Request request, Reason reason) {
+        Execution execution = getExecution(accountId, request.requestId());
+        execution.refusal = reason;
+        require(!execution.hasStarted, "executed request was refused as %s: %s", reason, execution.tracked);
+    }
+
+    void checkCommit(CommittedEvent committed) {
+        Event event = committed.event();
+        boolean isFirstEvent = event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST);
+        if (isFirstEvent && event.getType() != EventType.ORDER_CANCELLED) {
+            checkStart(getExecution(event.getAccountId(), event.getRequestId()), committed);
+        }
+        if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
+            checkOrderTerms(getExecution(event.getAccountId(), event.getRequestId()), committed);
+        }
+    }
+
+    private static void checkStart(Execution execution, CommittedEvent committed) {
+        require(!execution.hasStarted, "request ran twice: %s", committed);
+        require(execution.refusal == null, "request ran after it was refused as %s: %s", execution.refusal, committed);
+        require(committed.id().origin() == execution.tracked.getSite(), "request ran at another site: %s", committed);
+        long behindNanos = execution.sentWallNanos - committed.event().getWallNanos();
+        require(
+                behindNanos <= TimestampChecker.MAX_ERROR_NANOS,
+                "event is stamped %d ns before its request was sent: %s",
+                behindNanos,
+                committed);
+        execution.hasStarted = true;
+    }
+
+    private static void checkOrderTerms(Execution execution, CommittedEvent committed) {
+        Order order = (Order) execution.tracked.getRequest();
+        Event event = committed.event();
+        if (event.getType() == EventType.FILL) {
+            long price = event.get(EventField.PRICE);
+            execution.filledQuantity += event.get(EventField.QUANTITY);
+            require(execution.filledQuantity <= order.quantity(), "%s is overfilled by %s", order, committed);
+            require(
+                    order.side() == Side.BUY ? price <= order.price() : price >= order.price(),
+                    "%s is filled beyond its limit by %s",
+                    order,
+                    committed);
+        } else if (execution.filledQuantity > 0) {
+            require(
+                    order.timeInForce() != TimeInForce.FOK && execution.filledQuantity >= order.minQuantity(),
+                    "%s ends below its minimum with %s",
+                    order,
+                    committed);
+        }
+    }
+
+    private Execution getExecution(int accountId, long requestId) {
+        Execution execution = executions.get(new RequestKey(accountId, requestId));
+        if (execution == null) {
+            throw new Violation("account " + accountId + " never sent request " + requestId);
+        }
+        return execution;
+    }
+}

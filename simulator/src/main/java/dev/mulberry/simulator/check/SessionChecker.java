@@ -1,0 +1,240 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.simulator.runtime.Recorder;
+import dev.mulberry.simulator.runtime.Violation;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what one client receives: only committed events, each once and in order, no confirmation before a second site
+ * has the event, no refused cancel, and no read that is older than what the client has seen.
+ */
+public final class SessionChecker implements SessionListener {
+    private static final Set<EventType> REPORTED_TYPES = EnumSet.of(
+            EventType.POSTED,
+            EventType.FILL,
+            EventType.REJECTED,
+            EventType.ORDER_EXPIRED,
+            EventType.ORDER_CANCELLED,
+            EventType.CANCELLED,
+            EventType.AMENDED,
+            EventType.REPRICED);
+
+    private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
+    private final Set<EventId> reportedIds = new HashSet<>();
+    private final long[][] reportedPositions = createPositionTable();
+    private final long[][] confirmedPositions = createPositionTable();
+    private final Checkers checkers;
+    private final CommittedLogs logs;
+    private final Recorder recorder;
+    private final int accountId;
+    /** The newest state that reports and reads have shown. It is replaced when the client agrees to go backwards. */
+    private long[][] seenPositions = createPositionTable();
+
+    private int seenResetCount;
+    private boolean isConnected;
+
+    SessionChecker(Checkers checkers, Recorder recorder, int accountId) {
+        this.checkers = checkers;
+        this.recorder = recorder;
+        this.accountId = accountId;
+        logs = checkers.getLogs();
+    }
+
+    public <R extends Request> TrackedRequest<R> trackRequest(R request, int site) {
+        TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site);
+        recorder.recordOccurrence("client.requests", tracked);
+        requestsById.put(request.requestId(), tracked);
+        checkers.recordRequest(tracked);
+        return tracked;
+    }
+
+    /** Returns the check for the cursor that answers a read of {@code shard} which is sent now. */
+    public Consumer<Cursor> beginRead(int shard) {
+        int resetCountAtStart = seenResetCount;
+        long[] minPositions = seenPositions[shard].clone();
+        return cursor -> {
+            recorder.recordOccurrence("client.reads", accountId, cursor);
+            for (int origin = 0; origin < minPositions.length && resetCountAtStart == seenResetCount; origin++) {
+                require(
+                        cursor.getPosition(origin) >= minPositions[origin],
+                        "account %d read shard %d at %s after it had seen position %d of origin %d",
+                        accountId,
+                        shard,
+                        cursor,
+                        minPositions[origin],
+                        origin);
+                recordSeen(new EventId(shard, origin, cursor.getPosition(origin)));
+            }
+        };
+    }
+
+    /** Records the client's choice to continue on a state that may be older than what it has seen. */
+    public void allowOlderState() {
+        seenResetCount++;
+        seenPositions = createPositionTable();
+    }
+
+    public boolean isConnected() {
+        return isConnected;
+    }
+
+    /** Returns whether the client has been told that the event survives the loss of a site. */
+    public boolean isConfirmed(EventId id) {
+        return id.position() <= confirmedPositions[id.shard()][id.origin()];
+    }
+
+    @Override
+    public void onReport(Report report) {
+        recorder.recordOccurrence("report." + report.type(), report);
+        if (report.eventId().position() != LogPosition.START) {
+            checkReportedEvent(report);
+        }
+        TrackedRequest<?> tracked = requestsById.get(report.requestId());
+        if (tracked != null) {
+            tracked.addReport(report);
+        }
+        TrackedRequest<?> target = requestsById.get(report.targetRequestId());
+        if (target != null && report.type() == ReportType.CANCELLED && report.reason() == Reason.NONE) {
+            target.markFinal(Reason.NONE);
+        }
+    }
+
+    @Override
+    public void onRepeatedAnswer(Report report) {
+        recorder.recordOccurrence("client.repeated_answers", report);
+        getRequest(report.requestId()).addReport(report);
+    }
+
+    @Override
+    public void onConfirmed(int shard, int origin, long position) {
+        EventId id = new EventId(shard, origin, position);
+        recorder.recordOccurrence("client.confirmations", accountId, id);
+        require(logs.isImported(id), "account %d got a confirmation of %s, which no second site has", accountId, id);
+        confirmedPositions[shard][origin] = Math.max(confirmedPositions[shard][origin], position);
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        recorder.recordOccurrence("rejection." + reason, accountId, request, detail);
+        getRequest(request.requestId()).markFinal(reason);
+        require(!request.isCancel() || reason == Reason.SITE_RETIRED, "cancel was refused as %s: %s", reason, request);
+        if (reason != Reason.OUTCOME_UNKNOWN) {
+            checkers.getRequestChecker().checkRefusal(accountId, request, reason);
+        }
+    }
+
+    @Override
+    public void onMassCancelAccepted(Request request) {
+        getRequest(request.requestId()).markFinal(Reason.NONE);
+    }
+
+    @Override
+    public void onHistoryLost(EventId lastSurvivor) {
+        recorder.recordOccurrence("client.history_lost", accountId, lastSurvivor);
+        EventId firstLost = new EventId(lastSurvivor.shard(), lastSurvivor.origin(), lastSurvivor.position() + 1);
+        CommittedEvent event = logs.findEvent(firstLost);
+        require(event == null || !logs.mustSurvive(event), "account %d was told that %s is lost", accountId, event);
+        allowOlderState();
+    }
+
+    @Override
+    public void onConnected(LogonDetails logon) {
+        recorder.recordOccurrence("client.connections", logon);
+        isConnected = true;
+    }
+
+    @Override
+    public void onDisconnected(MulberryException cause) {
+        recorder.recordOccurrence("disconnection." + cause.getReason(), accountId, cause);
+        isConnected = false;
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        require(cause == null, "session of account %d ended: %s", accountId, cause);
+    }
+
+    /** Describes an answer, report or confirmation that the client is still owed, if there is one. */
+    Optional<String> findMissingDelivery(boolean expectsConfirmations) {
+        for (TrackedRequest<?> tracked : requestsById.values()) {
+            if (!tracked.isSettled() && logs.getLossCount(tracked.getSite()) == 0) {
+                return Optional.of("no final answer to " + tracked);
+            }
+        }
+        for (CommittedEvent committed : logs.getEvents()) {
+            Event event = committed.event();
+            boolean isOwn = event.getAccountId() == accountId || event.getPostingAccountId() == accountId;
+            if (isOwn && REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
+                if (!reportedIds.contains(committed.id())) {
+                    return Optional.of("no report to account " + accountId + " of " + committed);
+                }
+                if (expectsConfirmations && event.getType() == EventType.FILL && !isConfirmed(committed.id())) {
+                    return Optional.of("no confirmation to account " + accountId + " of " + committed);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void checkReportedEvent(Report report) {
+        EventId id = report.eventId();
+        CommittedEvent committed = logs.findEvent(id);
+        if (committed == null) {
+            throw new Violation("report of an event that is not committed: " + report);
+        }
+        Event event = committed.event();
+        int owner = report.maker() ? event.getPostingAccountId() : event.getAccountId();
+        require(owner == accountId && report.accountId() == accountId, "account %d received %s", accountId, report);
+        boolean hasSameTerms =
+                report.quantity() == event.get(EventField.QUANTITY) && report.price() == event.get(EventField.PRICE);
+        require(
+                report.timestamp() == event.getTimestamp() && (hasSameTerms || !report.isFill()),
+                "%s differs from %s",
+                report,
+                committed);
+        require(
+                id.position() > reportedPositions[id.shard()][id.origin()],
+                "report is repeated or out of order: %s",
+                report);
+        reportedPositions[id.shard()][id.origin()] = id.position();
+        reportedIds.add(id);
+        recordSeen(id);
+    }
+
+    private void recordSeen(EventId id) {
+        seenPositions[id.shard()][id.origin()] = Math.max(seenPositions[id.shard()][id.origin()], id.position());
+    }
+
+    private TrackedRequest<?> getRequest(long requestId) {
+        return Objects.requireNonNull(requestsById.get(requestId), "answer to a request that was never sent");
+    }
+
+    private static long[][] createPositionTable() {
+        return new long[Topology.MAX_SHARD_COUNT][NodeId.MAX_SITE_COUNT];
+    }
+}

@@ -1,0 +1,128 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of all sites and the network between them. */
+public final class Cluster {
+    /** The secret of every account. */
+    public static final String SECRET = "secret-of-every-simulated-account";
+
+    private final SortedMap<Integer, SimulatedNode> nodesById = new TreeMap<>();
+    private final ClusterSettings settings;
+    private final Scheduler scheduler;
+    private final Recorder recorder;
+    private final Network network;
+    private final Function<Shard, ShardService> observerFactory;
+
+    /** Creates bootstrapped, stopped nodes. {@code observerFactory} attaches the checkers to each shard replica. */
+    public Cluster(
+            ClusterSettings settings,
+            Scheduler scheduler,
+            Recorder recorder,
+            Function<Shard, ShardService> observerFactory) {
+        this.settings = settings;
+        this.scheduler = scheduler;
+        this.recorder = recorder;
+        this.observerFactory = observerFactory;
+        network = new Network(scheduler, this::findProcess);
+        Topology topology = settings.createTopology();
+        topology.getNodeIds().forEach(nodeId -> createNode(nodeId, topology).bootstrap());
+    }
+
+    public ClusterSettings getSettings() {
+        return settings;
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public Recorder getRecorder() {
+        return recorder;
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    public SimulatedNode getNode(int nodeId) {
+        return Objects.requireNonNull(nodesById.get(nodeId), () -> "no node " + NodeId.formatName(nodeId));
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return List.copyOf(nodesById.values());
+    }
+
+    public List<SimulatedNode> getNodes(int site) {
+        return nodesById.values().stream()
+                .filter(node -> node.getSite() == site)
+                .toList();
+    }
+
+    /** Adds a stopped machine with an empty disk to {@code site}. */
+    public SimulatedNode addNode(int site) {
+        int nodeId = getNodes(site).getLast().getId() + 1;
+        List<Integer> nodeIds = new ArrayList<>(nodesById.keySet());
+        nodeIds.add(nodeId);
+        return createNode(nodeId, settings.createTopology().withNodeIds(nodeIds));
+    }
+
+    /** Returns the running node that leads the shard at {@code site} in the highest term. */
+    public Optional<SimulatedNode> findLeader(int site, int shardId) {
+        return getNodes(site).stream()
+                .filter(node -> node.isRunning() && node.getShard(shardId).isLeader())
+                .max(Comparator.comparingLong(
+                        node -> node.getShard(shardId).getRaftGroup().getTerm()));
+    }
+
+    /** Returns the recorded counts together with the counters of all node processes, past and present. */
+    public SortedMap<String, Long> getCoverage() {
+        SortedMap<String, Long> counts = recorder.getCounts();
+        for (SimulatedNode node : nodesById.values()) {
+            if (node.isRunning()) {
+                node.getCounters().forEach((name, count) -> counts.merge(name, count, Long::sum));
+            }
+        }
+        counts.put("simulator.steps", scheduler.getScheduledCount());
+        return counts;
+    }
+
+    ShardService createObserver(Shard shard) {
+        return observerFactory.apply(shard);
+    }
+
+    void sendResets(SimulatedNode source) {
+        for (SimulatedNode peer : nodesById.values()) {
+            NodeProcess process = peer.getProcess();
+            if (process != null && !peer.equals(source)) {
+                network.sendReset(source.getId(), process);
+            }
+        }
+    }
+
+    private SimulatedNode createNode(int nodeId, Topology topology) {
+        NodeConfig config = new NodeConfig(nodeId, topology, settings.nodeSettings(), SecretHash.hashSecret(SECRET));
+        SimulatedNode node = new SimulatedNode(this, config);
+        nodesById.put(nodeId, node);
+        return node;
+    }
+
+    private @Nullable NodeProcess findProcess(int nodeId) {
+        SimulatedNode node = nodesById.get(nodeId);
+        return node == null ? null : node.getProcess();
+    }
+}

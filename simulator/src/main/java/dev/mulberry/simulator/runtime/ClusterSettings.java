@@ -1,0 +1,50 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.runtime.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The shape of a simulated cluster.
+ *
+ * @param nodeCounts the number of nodes at each of the one or three sites
+ * @param hasNtp whether every node has an NTP server that tells true time
+ */
+public record ClusterSettings(
+        List<Integer> nodeCounts, int replicaCount, int shardCount, boolean hasNtp, NodeSettings nodeSettings) {
+    /** Three sites of three nodes and one shard, with buffers so small that a few seconds of trading fill them. */
+    public static final ClusterSettings DEFAULT =
+            new ClusterSettings(List.of(3, 3, 3), 3, 1, false, new NodeSettings(1, 1, 256 << 10, 256));
+
+    public ClusterSettings withNodeCounts(Integer... newNodeCounts) {
+        return new ClusterSettings(List.of(newNodeCounts), replicaCount, shardCount, hasNtp, nodeSettings);
+    }
+
+    public ClusterSettings withReplicaCount(int newReplicaCount) {
+        return new ClusterSettings(nodeCounts, newReplicaCount, shardCount, hasNtp, nodeSettings);
+    }
+
+    public ClusterSettings withShardCount(int newShardCount) {
+        return new ClusterSettings(nodeCounts, replicaCount, newShardCount, hasNtp, nodeSettings);
+    }
+
+    public ClusterSettings withNtp() {
+        return new ClusterSettings(nodeCounts, replicaCount, shardCount, true, nodeSettings);
+    }
+
+    public int getSiteCount() {
+        return nodeCounts.size();
+    }
+
+    Topology createTopology() {
+        List<Integer> nodeIds = new ArrayList<>();
+        for (int site = 0; site < getSiteCount(); site++) {
+            for (int number = 1; number <= nodeCounts.get(site); number++) {
+                nodeIds.add(NodeId.of(site, number));
+            }
+        }
+        return new Topology(getSiteCount(), shardCount, replicaCount, nodeIds);
+    }
+}

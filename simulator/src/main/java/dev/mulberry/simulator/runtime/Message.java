@@ -1,0 +1,27 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.MessageHeaders;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A message between two loops, whose {@link Address}es are {@code source} and {@code destination}. */
+public record Message(int source, int destination, DirectBuffer bytes) {
+    public int getSourceNodeId() {
+        return Address.getNodeId(source);
+    }
+
+    public int getDestinationNodeId() {
+        return Address.getNodeId(destination);
+    }
+
+    public int getSchemaId() {
+        return MessageHeaders.getSchemaId(bytes, 0, bytes.capacity());
+    }
+
+    static DirectBuffer copyBytes(DirectBuffer buffer, int offset, int length) {
+        byte[] copy = new byte[length];
+        buffer.getBytes(offset, copy);
+        return new UnsafeBuffer(copy);
+    }
+}

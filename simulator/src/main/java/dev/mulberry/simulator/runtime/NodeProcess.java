@@ -1,0 +1,181 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.clock.NtpSamples;
+import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.node.Node;
+import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.NodeRuntime;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.storage.BackgroundExecutor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/** One run of a node, from its start to its death. It takes the place of the server's threads and sockets. */
+final class NodeProcess implements NodeRuntime {
+    private static final long NTP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NTP_UNCERTAINTY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Map<LoopRole, List<SimulatedLoop>> loopsByRole = new EnumMap<>(LoopRole.class);
+    private final List<Runnable> deferredActions = new ArrayList<>();
+    private final Set<ClientLink> clientLinks = new LinkedHashSet<>();
+    private final SimulatedNode host;
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final NtpSamples ntpSamples;
+    private final Node node;
+    private boolean isPaused;
+    private boolean isTerminated;
+
+    NodeProcess(SimulatedNode host, Cluster cluster, NodeConfig config) throws IOException {
+        this.host = host;
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        ntpSamples = new NtpSamples(cluster.getSettings().hasNtp() ? 1 : 0);
+        createLoops(LoopRole.SHARD, config.settings().shardLoopCount());
+        createLoops(LoopRole.GATEWAY, config.settings().gatewayLoopCount());
+        createLoops(LoopRole.CONTROL, 1);
+        node = new Node(config, host.getDisk(), this);
+        node.getWriteAheadLog().setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog())::wake);
+        loopsByRole.values().forEach(loops -> loops.forEach(SimulatedLoop::wake));
+        if (cluster.getSettings().hasNtp()) {
+            sampleNtpServer();
+        }
+    }
+
+    @Override
+    public SimulatedLoop getLoopContext(int address) {
+        List<SimulatedLoop> loops = getLoops(Address.getRole(address));
+        return loops.get(Address.getIndex(address) % loops.size());
+    }
+
+    @Override
+    public NtpSamples getNtpSamples() {
+        return ntpSamples;
+    }
+
+    @Override
+    public List<ShardService> createShardObservers(Shard shard) {
+        host.registerShard(shard);
+        return List.of(cluster.createObserver(shard));
+    }
+
+    Node getNode() {
+        return node;
+    }
+
+    int getNodeId() {
+        return host.getId();
+    }
+
+    boolean isTerminated() {
+        return isTerminated;
+    }
+
+    Set<ClientLink> getClientLinks() {
+        return clientLinks;
+    }
+
+    boolean send(Message message) {
+        if (message.getDestinationNodeId() != getNodeId()) {
+            return cluster.getNetwork().send(message);
+        }
+        deliver(message);
+        return true;
+    }
+
+    void deliver(Message message) {
+        int destination = message.destination();
+        List<SimulatedLoop> receivers = Address.getIndex(destination) == Address.ALL
+                ? getLoops(Address.getRole(destination))
+                : List.of(getLoopContext(destination));
+        DirectBuffer bytes = message.bytes();
+        for (SimulatedLoop receiver : receivers) {
+            receiver.addInput(
+                    () -> receiver.getLoop().onMessage(message.source(), destination, bytes, 0, bytes.capacity()));
+        }
+    }
+
+    void reportDisconnection(int peerId) {
+        for (List<SimulatedLoop> loops : loopsByRole.values()) {
+            loops.forEach(loop -> loop.addInput(() -> loop.getLoop().onPeerDisconnected(peerId)));
+        }
+    }
+
+    /** Runs node code at {@code timeNanos}, or after the pause, or never if the process has died. */
+    void scheduleAt(long timeNanos, Runnable action) {
+        scheduler.scheduleAt(timeNanos, () -> runAction(action));
+    }
+
+    /** Runs {@code access} after the disk's latency. If it fails, the process exits, as the server does. */
+    void scheduleDiskAccess(BackgroundExecutor.Action access) {
+        scheduleAt(scheduler.getNowNanos() + scheduler.drawLatency(host.getDiskLatencyNanos()), () -> {
+            if (host.isDiskHung()) {
+                deferredActions.add(() -> scheduleDiskAccess(access));
+                return;
+            }
+            try {
+                access.run();
+            } catch (IOException e) {
+                host.stopOnDiskError(e);
+            }
+        });
+    }
+
+    void setPaused(boolean paused) {
+        isPaused = paused;
+        retryDeferredActions();
+    }
+
+    void retryDeferredActions() {
+        deferredActions.forEach(action -> scheduleAt(scheduler.getNowNanos(), action));
+        deferredActions.clear();
+    }
+
+    void terminate() {
+        isTerminated = true;
+    }
+
+    private void runAction(Runnable action) {
+        if (isPaused) {
+            deferredActions.add(action);
+        } else if (!isTerminated) {
+            try {
+                action.run();
+            } catch (RuntimeException e) {
+                throw new Violation("node " + host + " crashed: " + e, e);
+            }
+        }
+    }
+
+    private void createLoops(LoopRole role, int count) {
+        loopsByRole.put(
+                role,
+                IntStream.range(0, count)
+                        .mapToObj(index -> new SimulatedLoop(
+                                this, scheduler, host.getClock(), Address.of(host.getId(), role, index)))
+                        .toList());
+    }
+
+    private List<SimulatedLoop> getLoops(LoopRole role) {
+        return Objects.requireNonNull(loopsByRole.get(role));
+    }
+
+    private void sampleNtpServer() {
+        ntpSamples.recordSample(
+                0,
+                new TimeEstimate(host.getClock().getMonotonicNanos(), scheduler.getWallNanos(), NTP_UNCERTAINTY_NANOS));
+        scheduleAt(scheduler.getNowNanos() + NTP_INTERVAL_NANOS, this::sampleNtpServer);
+    }
+}

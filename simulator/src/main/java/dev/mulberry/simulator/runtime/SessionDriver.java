@@ -1,0 +1,130 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.SessionCore;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** The client library's event loop: it connects a production session to simulated nodes, and polls it. */
+public final class SessionDriver {
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final SessionCore session;
+    private long nextPollNanos = Long.MAX_VALUE;
+    private boolean isReading = true;
+
+    public SessionDriver(Cluster cluster, int site, String account, SessionListener listener) {
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        SessionOptions options = SessionOptions.of(account, Cluster.SECRET).withConnectTimeout(Duration.ofHours(1));
+        session = new SessionCore(
+                new SiteConnector(cluster.getNodes(site)),
+                options,
+                listener,
+                scheduler::getNowNanos,
+                scheduler.getRandom());
+        requestPoll();
+    }
+
+    public void sendRequest(Request request) {
+        session.sendRequest(request);
+        requestPoll();
+    }
+
+    public <T> CompletableFuture<T> sendQuery(Query<T> query) {
+        session.sendQuery(query);
+        requestPoll();
+        return query.getResult();
+    }
+
+    /** Passes a successful answer to {@code check} in a step of its own, because a future would swallow a violation. */
+    public <T> CompletableFuture<T> sendQuery(Query<T> query, Consumer<T> check) {
+        return sendQuery(query).thenApply(answer -> {
+            scheduler.schedule(Duration.ZERO, () -> check.accept(answer));
+            return answer;
+        });
+    }
+
+    public void moveToSite(int site, MovePolicy policy) {
+        session.moveToSite(new SiteConnector(cluster.getNodes(site)), policy);
+        requestPoll();
+    }
+
+    /** Stops reading from the sockets, so that the gateway's output backs up. */
+    public Fault stopReading() {
+        isReading = false;
+        return () -> isReading = true;
+    }
+
+    private void requestPoll() {
+        schedulePoll(scheduler.getNowNanos());
+    }
+
+    private void schedulePoll(long timeNanos) {
+        if (timeNanos < nextPollNanos) {
+            nextPollNanos = timeNanos;
+            scheduler.scheduleAt(timeNanos, this::pollIfDue);
+        }
+    }
+
+    private void pollIfDue() {
+        if (nextPollNanos <= scheduler.getNowNanos() && !session.isClosed()) {
+            nextPollNanos = Long.MAX_VALUE;
+            schedulePoll(Math.max(session.poll(), scheduler.getNowNanos() + Network.SITE_LATENCY_NANOS));
+        }
+    }
+
+    private final class SiteConnector implements Connector {
+        private final List<SimulatedNode> nodes;
+
+        SiteConnector(List<SimulatedNode> nodes) {
+            this.nodes = nodes;
+        }
+
+        @Override
+        public int getNodeCount() {
+            return nodes.size();
+        }
+
+        @Override
+        public Connection openConnection(int nodeIndex, Listener listener) {
+            return new ClientLink(scheduler, nodes.get(nodeIndex), new PollingListener(listener), () -> isReading);
+        }
+    }
+
+    /** Follows each event of a connection with a poll. */
+    private final class PollingListener implements Connector.Listener {
+        private final Connector.Listener delegate;
+
+        PollingListener(Connector.Listener delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public void onConnected() {
+            delegate.onConnected();
+            requestPoll();
+        }
+
+        @Override
+        public void onBytes(DirectBuffer buffer, int offset, int length) {
+            delegate.onBytes(buffer, offset, length);
+            requestPoll();
+        }
+
+        @Override
+        public void onClosed(MulberryException cause) {
+            delegate.onClosed(cause);
+            requestPoll();
+        }
+    }
+}

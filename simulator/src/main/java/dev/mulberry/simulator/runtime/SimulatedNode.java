@@ -1,0 +1,219 @@
+package dev.mulberry.simulator.runtime;
+
+import dev.mulberry.node.Node;
+import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, a clock and at most one node process. A fault that does not apply in the current state is ignored. */
+public final class SimulatedNode {
+    public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
+
+    private final SortedMap<Integer, Shard> shardsById = new TreeMap<>();
+    private final Cluster cluster;
+    private final SimulatedClock clock;
+    private NodeConfig config;
+    private MemoryFileSystem disk = new MemoryFileSystem();
+    private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
+    private boolean isDiskHung;
+    private @Nullable NodeProcess process;
+
+    SimulatedNode(Cluster cluster, NodeConfig config) {
+        this.cluster = cluster;
+        this.config = config;
+        clock = new SimulatedClock(cluster.getScheduler());
+    }
+
+    public int getId() {
+        return config.nodeId();
+    }
+
+    public int getSite() {
+        return NodeId.getSite(getId());
+    }
+
+    public String getName() {
+        return NodeId.formatName(getId());
+    }
+
+    public SimulatedClock getClock() {
+        return clock;
+    }
+
+    /** Returns the disk, to copy it or to inject its faults. */
+    public MemoryFileSystem getDisk() {
+        return disk;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Returns the production node of the running process. */
+    public Node getNode() {
+        return Objects.requireNonNull(process, () -> this + " is not running").getNode();
+    }
+
+    /** Returns the running process's replica of a shard, which is empty if this node is no member. */
+    public Shard getShard(int shardId) {
+        return Objects.requireNonNull(shardsById.get(shardId), () -> this + " is not running");
+    }
+
+    /** Gives a stopped node the disk of a newly created site. */
+    public void bootstrap() {
+        replaceDisk(new MemoryFileSystem());
+        try {
+            Node.bootstrap(disk, getId(), config.topology(), config.settings());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sets the settings of the next start. */
+    public void setSettings(NodeSettings settings) {
+        config = new NodeConfig(getId(), config.topology(), settings, config.operatorSecretHash());
+    }
+
+    /** Starts the process, which stays down if its disk fails meanwhile. */
+    public void start() {
+        if (process != null) {
+            return;
+        }
+        cluster.getRecorder().recordOccurrence("process.started", this);
+        clock.resetMonotonicOrigin();
+        try {
+            process = new NodeProcess(this, cluster, config);
+        } catch (IOException e) {
+            stopOnDiskError(e);
+        } catch (RuntimeException e) {
+            throw new Violation("node " + this + " cannot start: " + e, e);
+        }
+    }
+
+    /** Kills the process. Its connections are reset, and its unsynced writes stay in the page cache. */
+    public void kill() {
+        NodeProcess killed = process;
+        if (killed != null) {
+            terminateProcess("process.killed");
+            List.copyOf(killed.getClientLinks()).forEach(ClientLink::reset);
+            cluster.sendResets(this);
+        }
+    }
+
+    /** Cuts the power. Peers and clients hear nothing, and unsynced writes are lost or torn. */
+    public void cutPower() {
+        terminateProcess("process.lost_power");
+        disk.losePower(cluster.getScheduler().getRandom());
+    }
+
+    /** Kills the process and installs another disk: an empty one, or an earlier {@link MemoryFileSystem#copy}. */
+    public void replaceDisk(MemoryFileSystem replacement) {
+        kill();
+        disk = replacement;
+    }
+
+    /** Freezes the process. Its input queues up. */
+    public Fault pause() {
+        setPaused(true);
+        return () -> setPaused(false);
+    }
+
+    /** Blocks every disk access of the running process. */
+    public Fault hangDisk() {
+        setDiskHung(true);
+        return () -> setDiskHung(false);
+    }
+
+    public void setDiskLatency(Duration typicalLatency) {
+        diskLatencyNanos = typicalLatency.toNanos();
+    }
+
+    /** Resets the connections of a process that keeps running. */
+    public void resetConnections() {
+        if (process != null) {
+            List.copyOf(process.getClientLinks()).forEach(ClientLink::reset);
+            cluster.sendResets(this);
+        }
+    }
+
+    /** Ends pauses and disk faults, and starts the process if it is down. The clock and the disk's contents stay. */
+    public void healAll() {
+        setPaused(false);
+        setDiskHung(false);
+        setDiskLatency(NORMAL_DISK_LATENCY);
+        disk.setFailNextSync(false);
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        start();
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+
+    @Nullable
+    NodeProcess getProcess() {
+        return process;
+    }
+
+    long getDiskLatencyNanos() {
+        return diskLatencyNanos;
+    }
+
+    boolean isDiskHung() {
+        return isDiskHung;
+    }
+
+    void registerShard(Shard shard) {
+        shardsById.put(shard.getShardId(), shard);
+    }
+
+    /** The in-memory disk injects plain IOExceptions. A subclass is a missing file or damage that the node must handle. */
+    void stopOnDiskError(IOException error) {
+        if (error.getClass() != IOException.class) {
+            throw new Violation("node " + this + " did not handle " + error, error);
+        }
+        cluster.getRecorder().recordOccurrence("process.stopped_on_disk_error", this, error.toString());
+        kill();
+    }
+
+    private void setPaused(boolean paused) {
+        if (process != null) {
+            process.setPaused(paused);
+        }
+    }
+
+    private void setDiskHung(boolean hung) {
+        isDiskHung = hung;
+        if (process != null) {
+            process.retryDeferredActions();
+        }
+    }
+
+    private void terminateProcess(String cause) {
+        if (process != null) {
+            cluster.getRecorder().recordOccurrence(cause, this);
+            getCounters().forEach(cluster.getRecorder()::addCount);
+            process.terminate();
+            process = null;
+            shardsById.clear();
+        }
+    }
+
+    Map<String, Long> getCounters() {
+        return getNode().getContext().getCounters().getValues().entrySet().stream()
+                .collect(Collectors.toMap(entry -> "node." + entry.getKey(), Map.Entry::getValue));
+    }
+}

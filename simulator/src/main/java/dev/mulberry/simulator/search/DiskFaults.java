@@ -1,0 +1,131 @@
+package dev.mulberry.simulator.search;
+
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Disk errors, stalls and data loss. The promises cover the loss of a minority's data, so a site has at most that many
+ * nodes that have lost data and not yet caught up.
+ */
+final class DiskFaults {
+    private final Map<SimulatedNode, MemoryFileSystem> backups = new HashMap<>();
+    private final Set<SimulatedNode> damagedNodes = new LinkedHashSet<>();
+    private final Simulation simulation;
+    private final RandomChoices choices;
+
+    DiskFaults(Simulation simulation, RandomChoices choices) {
+        this.simulation = simulation;
+        this.choices = choices;
+    }
+
+    List<FaultKind> listKinds() {
+        return List.of(
+                new FaultKind("disk_hang", () -> choices.chooseNode().hangDisk()),
+                new FaultKind("disk_slow", () -> slowDisk(choices.chooseNode())),
+                new FaultKind("disk_sync_failure", () -> failSync(choices.chooseNode())),
+                new FaultKind("disk_full", () -> fillDisk(choices.chooseNode())),
+                new FaultKind("disk_empty", () -> loseData(node -> node.replaceDisk(new MemoryFileSystem()))),
+                new FaultKind("disk_old", this::restoreBackupLater),
+                new FaultKind("damaged_log", () -> damageFiles("wal/", 8)),
+                new FaultKind("damaged_snapshot", () -> damageFiles("snapshots/", 1)),
+                new FaultKind("damaged_history", () -> damageFiles("history/", 2)));
+    }
+
+    private Fault slowDisk(SimulatedNode node) {
+        node.setDiskLatency(Duration.ofMillis(choices.getRandom().nextInt(2, 50)));
+        return () -> node.setDiskLatency(SimulatedNode.NORMAL_DISK_LATENCY);
+    }
+
+    private static Fault failSync(SimulatedNode node) {
+        node.getDisk().setFailNextSync(true);
+        return node::healAll;
+    }
+
+    private Fault fillDisk(SimulatedNode node) {
+        node.getDisk()
+                .setCapacityBytes(node.getDisk().getUsedBytes()
+                        + (1L << choices.getRandom().nextInt(20)));
+        return node::healAll;
+    }
+
+    /** Copies a disk now, unless an older copy is kept, and returns to the copy when the fault ends. */
+    private Fault restoreBackupLater() {
+        SimulatedNode node = choices.chooseNode();
+        if (choices.getRandom().nextBoolean()) {
+            backups.remove(node);
+        }
+        MemoryFileSystem backup =
+                backups.computeIfAbsent(node, _ -> node.getDisk().copy());
+        return () -> {
+            if (backups.containsKey(node) && reserveDataLoss(node)) {
+                simulation.getCluster().getRecorder().recordOccurrence("fault.disk_old.restored", node);
+                node.replaceDisk(backup.copy());
+                node.start();
+            }
+        };
+    }
+
+    /** Forgets the backups of all nodes, because a replacement site's machines have never had those disks. */
+    void discardBackups() {
+        backups.clear();
+    }
+
+    private @Nullable Fault damageFiles(String prefix, int damageCount) {
+        return loseData(node -> IntStream.range(0, damageCount)
+                .forEach(_ -> node.getDisk().damageRandomFile(prefix, choices.getRandom())));
+    }
+
+    private @Nullable Fault loseData(Consumer<SimulatedNode> damage) {
+        SimulatedNode node = choices.chooseNode();
+        if (!reserveDataLoss(node)) {
+            return null;
+        }
+        node.kill();
+        damage.accept(node);
+        return node::start;
+    }
+
+    private boolean reserveDataLoss(SimulatedNode node) {
+        damagedNodes.removeIf(this::hasCaughtUp);
+        long otherCount = damagedNodes.stream()
+                .filter(other -> other.getSite() == node.getSite() && !other.equals(node))
+                .count();
+        boolean isAllowed = otherCount < simulation.getCluster().getSettings().replicaCount() / 2;
+        if (isAllowed) {
+            damagedNodes.add(node);
+        }
+        return isAllowed;
+    }
+
+    /** An empty disk belongs to no group as far as it knows, so only each group's leader can tell what it owes. */
+    private boolean hasCaughtUp(SimulatedNode node) {
+        if (!node.isRunning() || !node.getNode().isReady()) {
+            return false;
+        }
+        return node.getNode().getReplicaStatuses().getStatuses().stream()
+                .allMatch(status -> status.member() || isKnownNonMember(node, status.group()));
+    }
+
+    private boolean isKnownNonMember(SimulatedNode node, int group) {
+        List<ReplicaStatus> leaders = simulation.getCluster().getNodes(node.getSite()).stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(peer -> peer.getNode().getReplicaStatuses().getStatuses().stream())
+                .filter(status -> status.group() == group && status.leader())
+                .toList();
+        return !leaders.isEmpty()
+                && leaders.stream()
+                        .noneMatch(leader -> leader.raft().configuration().isMember(node.getId()));
+    }
+}

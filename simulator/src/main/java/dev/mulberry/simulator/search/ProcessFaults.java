@@ -1,0 +1,37 @@
+package dev.mulberry.simulator.search;
+
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Crashes, power cuts and pauses. None loses synced data, so any number may overlap. */
+record ProcessFaults(Simulation simulation, RandomChoices choices) {
+    List<FaultKind> listKinds() {
+        return List.of(
+                new FaultKind("kill", () -> stopNodes(List.of(choices.chooseNode()), SimulatedNode::kill)),
+                new FaultKind("power_loss", () -> stopNodes(List.of(choices.chooseNode()), SimulatedNode::cutPower)),
+                new FaultKind(
+                        "site_power_loss",
+                        () -> stopNodes(simulation.getNodes(choices.chooseSiteName()), SimulatedNode::cutPower)),
+                new FaultKind("pause", () -> choices.chooseNode().pause()),
+                new FaultKind("loop_count_change", this::changeLoopCounts));
+    }
+
+    private Fault stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {
+        nodes.forEach(stop);
+        return () -> nodes.forEach(SimulatedNode::start);
+    }
+
+    private Fault changeLoopCounts() {
+        SimulatedNode node = choices.chooseNode();
+        NodeSettings settings = simulation.getCluster().getSettings().nodeSettings();
+        RandomGenerator random = choices.getRandom();
+        node.setSettings(new NodeSettings(
+                random.nextInt(1, 4), random.nextInt(1, 3), settings.logBytes(), settings.bufferScale()));
+        return stopNodes(List.of(node), SimulatedNode::kill);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.mulberry.simulator.workload;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Open-loop trading on thin books, so that quota runs short and amends and cancels race with fills. The seed picks the
+ * rate, the sizes and the mix of requests.
+ */
+public final class RandomWorkload {
+    private static final int PRICE_LEVEL_COUNT = 3;
+    private static final int RECENT_TARGET_COUNT = 8;
+    private static final long[] LOT_SIZES = {1, 1, 7, 1_000_000_000L};
+    private static final int[] QUOTA_WAITS_MILLIS = {0, 250, 250, 1000};
+    private static final TimeInForce[] TIMES_IN_FORCE = {
+        TimeInForce.IOC, TimeInForce.IOC, TimeInForce.FOK, TimeInForce.DAY
+    };
+
+    /** A request that can be amended or cancelled. */
+    private record Target(Instrument instrument, long requestId) {}
+
+    private final Map<SimulatedClient, List<Target>> targetsByClient = new HashMap<>();
+    private final List<SimulatedClient> clients;
+    private final List<Instrument> instruments;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final double meanGapNanos;
+    private final long lotSize;
+    private final int maxOrderLots;
+    private final int updatePercent;
+    private boolean isRunning;
+
+    public RandomWorkload(Scheduler scheduler, List<SimulatedClient> clients, List<Instrument> instruments) {
+        this.scheduler = scheduler;
+        this.clients = clients;
+        this.instruments = instruments;
+        random = scheduler.getRandom();
+        meanGapNanos = (double) TimeUnit.SECONDS.toNanos(1) / (10 << random.nextInt(5));
+        lotSize = LOT_SIZES[random.nextInt(LOT_SIZES.length)];
+        maxOrderLots = 10 << random.nextInt(5);
+        updatePercent = random.nextInt(5, 60);
+    }
+
+    public void start() {
+        isRunning = true;
+        sendAndReschedule();
+    }
+
+    public void stop() {
+        isRunning = false;
+    }
+
+    /** Sends {@code requestCount} requests at once. */
+    public void sendBurst(int requestCount) {
+        IntStream.range(0, requestCount).forEach(_ -> sendRequest());
+    }
+
+    private void sendAndReschedule() {
+        if (isRunning) {
+            sendRequest();
+            scheduler.schedule(
+                    Duration.ofNanos((long) (meanGapNanos * random.nextExponential())), this::sendAndReschedule);
+        }
+    }
+
+    private void sendRequest() {
+        SimulatedClient client = clients.get(random.nextInt(clients.size()));
+        List<Target> targets = targetsByClient.computeIfAbsent(client, _ -> new ArrayList<>());
+        Instrument instrument = instruments.get(random.nextBoolean() ? 0 : random.nextInt(instruments.size()));
+        boolean isDealer = client.getRole() == AccountRole.DEALER;
+        if (random.nextInt(10) == 0) {
+            var _ = client.readBook(instrument);
+        } else if (random.nextInt(100) == 0) {
+            client.send(id -> new MassCancel(id, random.nextBoolean() ? instrument : null));
+        } else if (!targets.isEmpty() && random.nextInt(isDealer ? 100 : 300) < updatePercent) {
+            int age = random.nextInt(Math.min(targets.size(), RECENT_TARGET_COUNT));
+            client.send(id -> createUpdate(id, targets.get(targets.size() - 1 - age), isDealer));
+        } else {
+            TrackedRequest<Request> sent =
+                    client.send(id -> isDealer ? createPost(id, instrument) : createOrder(id, instrument));
+            targets.add(new Target(instrument, sent.getRequest().requestId()));
+        }
+    }
+
+    private Request createUpdate(long requestId, Target target, boolean isDealer) {
+        int choice = isDealer ? random.nextInt(4) : 0;
+        if (choice == 0) {
+            return new Cancel(requestId, target.instrument, target.requestId);
+        }
+        long price = choice == 1 ? Protocol.UNCHANGED : drawPrice();
+        long quantity = choice == 2 ? Protocol.UNCHANGED : drawPostingQuantity();
+        return new Amend(requestId, target.instrument, target.requestId, price, quantity);
+    }
+
+    private Post createPost(long requestId, Instrument instrument) {
+        long quantity = drawPostingQuantity();
+        int suspendAfterMillis = random.nextInt(8) == 0 ? random.nextInt(500, 2000) : 0;
+        return new Post(
+                requestId, instrument, drawSide(), drawPrice(), quantity, drawMinimum(quantity), suspendAfterMillis);
+    }
+
+    private Order createOrder(long requestId, Instrument instrument) {
+        long quantity = lotSize * random.nextInt(1, maxOrderLots);
+        TimeInForce timeInForce = TIMES_IN_FORCE[random.nextInt(TIMES_IN_FORCE.length)];
+        int quotaWaitMillis = QUOTA_WAITS_MILLIS[random.nextInt(QUOTA_WAITS_MILLIS.length)];
+        return new Order(
+                requestId,
+                instrument,
+                drawSide(),
+                drawPrice(),
+                quantity,
+                drawMinimum(quantity),
+                timeInForce,
+                quotaWaitMillis);
+    }
+
+    private long drawPostingQuantity() {
+        return lotSize * random.nextInt(1, 200);
+    }
+
+    private long drawMinimum(long quantity) {
+        return random.nextInt(5) == 0 ? 1 + random.nextLong(quantity) : 0;
+    }
+
+    private long drawPrice() {
+        return SimulatedClient.DEFAULT_PRICE + random.nextInt(PRICE_LEVEL_COUNT);
+    }
+
+    private Side drawSide() {
+        return random.nextBoolean() ? Side.BUY : Side.SELL;
+    }
+}

@@ -1,0 +1,120 @@
+package dev.mulberry.simulator.workload;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.Query;
+import dev.mulberry.node.control.Account;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.check.SessionChecker;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Cluster;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.SessionDriver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** One dealer's or trader's session, with everything that it sends and receives under check. */
+public final class SimulatedClient {
+    /** The price that {@link #offer} and {@link #buy} use. */
+    public static final long DEFAULT_PRICE = 10_000_000_000L;
+
+    private static final int BOOK_DEPTH = 5;
+
+    private final AccountRole role;
+    private final SessionChecker checker;
+    private final SessionDriver driver;
+    private final Instrument defaultInstrument;
+    private int site;
+    private long lastRequestId;
+
+    public SimulatedClient(
+            Cluster cluster, Account account, String siteName, SessionChecker checker, Instrument defaultInstrument) {
+        this.checker = checker;
+        this.defaultInstrument = defaultInstrument;
+        role = account.role();
+        site = NodeId.parseSiteName(siteName);
+        driver = new SessionDriver(cluster, site, account.name(), checker);
+    }
+
+    public AccountRole getRole() {
+        return role;
+    }
+
+    public String getSiteName() {
+        return NodeId.formatSiteName(site);
+    }
+
+    public boolean isConnected() {
+        return checker.isConnected();
+    }
+
+    /** Returns whether this client has been told that {@code fill} survives the loss of a site. */
+    public boolean isConfirmed(Report fill) {
+        return checker.isConfirmed(fill.eventId());
+    }
+
+    /** Sends the request that {@code requestFactory} builds from the next request id. */
+    public <R extends Request> TrackedRequest<R> send(LongFunction<R> requestFactory) {
+        TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
+        driver.sendRequest(tracked.getRequest());
+        return tracked;
+    }
+
+    /** Sends a settled request again with its id, as a restarted application would. */
+    public <R extends Request> TrackedRequest<R> repeat(TrackedRequest<R> original) {
+        TrackedRequest<R> tracked = checker.trackRequest(original.getRequest(), site);
+        driver.sendRequest(original.getRequest());
+        return tracked;
+    }
+
+    /** Posts an offer of the first instrument at the default price. */
+    public TrackedRequest<Post> offer(long quantity) {
+        return send(id -> Post.offer(id, defaultInstrument, DEFAULT_PRICE, quantity));
+    }
+
+    /** Sends an IOC order for the first instrument at the default price. */
+    public TrackedRequest<Order> buy(long quantity) {
+        return send(id -> Order.buy(id, defaultInstrument, DEFAULT_PRICE, quantity));
+    }
+
+    public TrackedRequest<Amend> amend(TrackedRequest<Post> posting, long quantity) {
+        return send(id -> Amend.ofQuantity(id, posting.getRequest(), quantity));
+    }
+
+    public TrackedRequest<Cancel> cancel(TrackedRequest<Post> posting) {
+        return send(id -> Cancel.of(id, posting.getRequest()));
+    }
+
+    /** Reads the book, and checks that the answer is no older than anything this client has seen. */
+    public CompletableFuture<Book> readBook(Instrument instrument) {
+        Consumer<Cursor> cursorCheck = checker.beginRead(instrument.shard());
+        return driver.sendQuery(Queries.readBook(instrument, BOOK_DEPTH), book -> cursorCheck.accept(book.cursor()));
+    }
+
+    public <T> CompletableFuture<T> sendQuery(Query<T> query) {
+        return driver.sendQuery(query);
+    }
+
+    public void moveToSite(String siteName, MovePolicy policy) {
+        site = NodeId.parseSiteName(siteName);
+        if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
+            checker.allowOlderState();
+        }
+        driver.moveToSite(site, policy);
+    }
+
+    public Fault stopReading() {
+        return driver.stopReading();
+    }
+}
