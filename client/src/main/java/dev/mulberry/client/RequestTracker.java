@@ -4,6 +4,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.SessionListener;
@@ -93,15 +94,15 @@ final class RequestTracker implements SessionListener {
         try {
             delegate.onEncodedReport(report);
         } finally {
-            if (handlesById.containsKey(report.requestId())) {
-                updateHandle(Report.copyOf(report));
+            if (handlesById.containsKey(report.requestId()) || handlesById.containsKey(report.targetRequestId())) {
+                updateHandles(Report.copyOf(report));
             }
         }
     }
 
     @Override
     public void onRepeatedAnswer(Report report) {
-        updateHandle(report);
+        updateHandles(report);
         delegate.onRepeatedAnswer(report);
     }
 
@@ -176,8 +177,20 @@ final class RequestTracker implements SessionListener {
         delegate.onClosed(cause);
     }
 
-    private void updateHandle(Report report) {
-        RequestHandle handle = handlesById.get(report.requestId());
+    private void updateHandles(Report report) {
+        RequestHandle target = handlesById.get(report.targetRequestId());
+        if (target != null
+                && report.type() == ReportType.CANCELLED
+                && target.getRequest() instanceof Order
+                && target.getFirstAnswer().isDone()) {
+            // One report ends both a waiting order and its cancel.
+            updateHandle(report.targetRequestId(), report);
+        }
+        updateHandle(report.requestId(), report);
+    }
+
+    private void updateHandle(long requestId, Report report) {
+        RequestHandle handle = handlesById.get(requestId);
         if (handle == null || report.maker() || handle.getRequest() instanceof MassCancel) {
             return;
         }
@@ -185,7 +198,7 @@ final class RequestTracker implements SessionListener {
             trackFill(report.eventId(), handle);
         }
         if (handle.onReport(report)) {
-            handlesById.remove(report.requestId());
+            handlesById.remove(requestId);
         }
     }
 

@@ -40,11 +40,11 @@ public final class Prices {
     }
 
     public static BigDecimal toDecimal(long scaledPrice) {
-        return BigDecimal.valueOf(scaledPrice, DECIMALS);
+        return BigDecimal.valueOf(scaledPrice, DECIMALS).stripTrailingZeros();
     }
 
     /** Formats {@code scaledPrice} without trailing zeros or an exponent. */
     public static String format(long scaledPrice) {
-        return toDecimal(scaledPrice).stripTrailingZeros().toPlainString();
+        return toDecimal(scaledPrice).toPlainString();
     }
 }

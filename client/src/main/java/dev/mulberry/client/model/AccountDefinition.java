@@ -20,6 +20,10 @@ public record AccountDefinition(
         this(name, role, secret, null, null);
     }
 
+    public AccountDefinition withSecret(String newSecret) {
+        return new AccountDefinition(name, role, newSecret, maxQuantity, maxRequestsPerSecond);
+    }
+
     /** Omits the secret. */
     @Override
     public String toString() {

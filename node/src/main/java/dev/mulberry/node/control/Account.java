@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.protocol.AccountRole;
+import java.util.regex.Pattern;
 
 /**
  * A party that can log on. Its id, name and role never change.
@@ -12,8 +13,18 @@ public record Account(
         int id, String name, AccountRole role, SecretHash secretHash, long maxQuantity, int maxRequestsPerSecond) {
     public static final int UNLIMITED = 0;
 
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+
     public Account(int id, String name, AccountRole role, SecretHash secretHash) {
         this(id, name, role, secretHash, UNLIMITED, UNLIMITED);
+    }
+
+    /** Returns {@code name}, or throws {@link IllegalArgumentException} if no account may have it. */
+    public static String requireValidName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("account name '" + name + "' does not match " + NAME);
+        }
+        return name;
     }
 
     public Account withSecretHash(SecretHash newSecretHash) {

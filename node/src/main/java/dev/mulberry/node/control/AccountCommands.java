@@ -11,16 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The operator commands for accounts. */
 final class AccountCommands {
-    /** An account as operators see it, without its secret hash. */
-    record AccountRow(
-            int id, String name, AccountRole role, long maxQuantity, int maxRequestsPerSecond, boolean disabled) {}
 
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
     private static final int LIST_PAGE_SIZE = 4000;
 
     private AccountCommands() {}
@@ -29,8 +24,7 @@ final class AccountCommands {
         control.registerEdit("accounts.load", Scope.WRITER, AccountCommands::loadAccounts);
         control.registerEdit("accounts.rotate", Scope.WRITER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
-            changes.defineAccounts(List.of(account.withSecretHash(
-                    hashNewSecret(account.name(), rows.getFirst().getText(1)))));
+            changes.defineAccounts(List.of(account.withSecretHash(hashNewSecret(rows.getFirst(), 1))));
             return "rotated the secret of " + account.name();
         });
         control.registerEdit("accounts.limit", Scope.WRITER, (rows, changes) -> {
@@ -61,15 +55,11 @@ final class AccountCommands {
         Map<String, Account> accountsByName = new LinkedHashMap<>();
         int createdCount = 0;
         for (Arguments row : rows) {
-            String name = row.getText(0);
-            if (!NAME.matcher(name).matches()) {
-                throw new CommandException("account name '" + name + "' does not match " + NAME);
-            }
+            String name = row.parseArgument(0, "account", Account::requireValidName);
             AccountRole role = parseRole(name, row.getText(1));
             Account account = data.findAccount(name);
             if (account == null) {
-                account = new Account(
-                        data.getAccounts().size() + createdCount++, name, role, hashNewSecret(name, row.getText(2)));
+                account = new Account(data.getAccounts().size() + createdCount++, name, role, hashNewSecret(row, 2));
             } else if (account.role() != role) {
                 throw new CommandException(
                         "account " + name + " has role " + account.role() + ", which cannot change to " + role);
@@ -130,11 +120,8 @@ final class AccountCommands {
                         "role '" + role + "' of account " + name + " must be trader, dealer or operator"));
     }
 
-    private static SecretHash hashNewSecret(String name, String secret) {
-        if (secret.length() < Secrets.MIN_LENGTH) {
-            throw new CommandException(
-                    "the secret of account " + name + " must be at least " + Secrets.MIN_LENGTH + " random characters");
-        }
-        return SecretHash.hashSecret(secret);
+    private static SecretHash hashNewSecret(Arguments row, int index) {
+        return SecretHash.hashSecret(
+                row.parseArgument(index, "secret of " + row.getText(0), Secrets::requireValidSecret));
     }
 }

@@ -93,7 +93,7 @@ final class SiteDiagnosis {
         if (replica.caughtUp()) {
             return Optional.empty();
         }
-        String attestCommand = "`mulberry node attest " + name + "`";
+        String attestCommand = "mulberry node attest " + name;
         return Optional.of(
                 switch (replica.waitReason()) {
                     case RECOVERY_ANSWERS ->
@@ -101,11 +101,11 @@ final class SiteDiagnosis {
                                 + ". Start the missing nodes."
                                 + (replica.logLost()
                                         ? ""
-                                        : " If they are lost, and this disk is certainly no old copy, run "
-                                                + attestCommand + ".");
+                                        : " If they are lost, and this disk is certainly no old copy, run `"
+                                                + attestCommand + "`.");
                     case ATTESTATION ->
-                        "cannot recover, because most members lost their logs. Retire the site, or accept the loss of data with "
-                                + attestCommand + ".";
+                        "cannot recover, because most members lost their logs. Retire the site, or accept the loss of data with `"
+                                + attestCommand + " --accept-data-loss`.";
                     case DIVERGED ->
                         "contradict their leader. Stop the node, empty its data directory and start it again.";
                     case CONTACT, ELECTION ->

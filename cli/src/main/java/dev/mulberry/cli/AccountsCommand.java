@@ -1,0 +1,172 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.node.control.AccountRow;
+import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.server.tls.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Administers accounts. A generated secret is saved before it is sent, so no failure can lose it. */
+@Command(
+        name = "accounts",
+        description = "Load, list, limit or disable accounts, and rotate their secrets.",
+        subcommands = {
+            AccountsCommand.LoadCommand.class,
+            AccountsCommand.ListCommand.class,
+            AccountsCommand.RotateCommand.class,
+            AccountsCommand.LimitCommand.class,
+            AccountsCommand.DisableCommand.class,
+            AccountsCommand.EnableCommand.class
+        })
+final class AccountsCommand {
+    /** Returns every account, indexed by id. */
+    static List<AccountRow> listAccounts(Session session) {
+        List<AccountRow> accounts = new ArrayList<>();
+        List<AccountRow> page;
+        do {
+            String json = session.runOperatorCommand("accounts.list", Integer.toString(accounts.size()))
+                    .join();
+            page = List.of(ControlJson.decodeValue(json, AccountRow[].class));
+        } while (accounts.addAll(page));
+        return accounts;
+    }
+
+    private static void saveSecrets(Path file, String content) throws IOException {
+        if (Files.exists(file)) {
+            throw new IllegalArgumentException(file + " exists and may hold secrets that are in use; name a new file");
+        }
+        Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        PrivateFiles.createFile(file, content);
+    }
+
+    @Command(
+            name = "load",
+            description =
+                    "Create the accounts of a CSV file, and update their limits. Existing accounts keep their secrets.")
+    static final class LoadCommand extends ChangeCommand {
+        @Parameters(
+                paramLabel = "FILE",
+                description =
+                        "A CSV file with the columns account and role, and optionally secret, max_quantity and max_requests_per_second.")
+        private Path file = Path.of("");
+
+        @Option(
+                names = "--secrets-output",
+                paramLabel = "FILE",
+                description = "A new CSV file for the secrets generated for accounts that have none.")
+        private @Nullable Path secretsFile;
+
+        @Override
+        CompletableFuture<String> sendChange(Session session) throws IOException {
+            Set<String> existingNames =
+                    listAccounts(session).stream().map(AccountRow::name).collect(Collectors.toSet());
+            List<AccountDefinition> accounts = new ArrayList<>();
+            List<AccountDefinition> generated = new ArrayList<>();
+            for (AccountDefinition account : ReferenceFiles.readAccounts(file)) {
+                boolean needsSecret = account.secret().isEmpty() && !existingNames.contains(account.name());
+                accounts.add(needsSecret ? account.withSecret(Secrets.generateSecret()) : account);
+                if (needsSecret) {
+                    generated.add(accounts.getLast());
+                }
+            }
+            if (!generated.isEmpty()) {
+                if (secretsFile == null) {
+                    throw new IllegalArgumentException(
+                            "new account " + generated.getFirst().name()
+                                    + " has no secret; give --secrets-output FILE to generate the missing secrets");
+                }
+                saveSecrets(secretsFile, ReferenceFiles.formatAccounts(generated));
+                printNote("Saved " + generated.size() + " accounts with their secrets in " + secretsFile
+                        + ". If this command fails, load that file.");
+            }
+            return new Administration(session).loadAccounts(accounts);
+        }
+    }
+
+    @Command(name = "list", description = "List the accounts. A limit of 0 is no limit.")
+    static final class ListCommand extends SessionCommand {
+        @Override
+        int runSession(Session session) {
+            Table table = new Table("id", "account", "role", "max_quantity", "max_requests_per_second", "disabled");
+            listAccounts(session)
+                    .forEach(account -> table.addRow(
+                            account.id(),
+                            account.name(),
+                            account.role(),
+                            account.maxQuantity(),
+                            account.maxRequestsPerSecond(),
+                            account.disabled()));
+            printTable(table);
+            return ExitCode.OK;
+        }
+    }
+
+    /** A change to one account. */
+    abstract static class AccountChangeCommand extends ChangeCommand {
+        @Parameters(paramLabel = "ACCOUNT", description = "The account to change.")
+        String name = "";
+    }
+
+    @Command(name = "rotate", description = "Replace an account's secret with a generated one.")
+    static final class RotateCommand extends AccountChangeCommand {
+        @Option(
+                names = "--secret-output",
+                required = true,
+                paramLabel = "FILE",
+                description = "A new file for the secret.")
+        private Path secretFile = Path.of("");
+
+        @Override
+        CompletableFuture<String> sendChange(Session session) throws IOException {
+            String secret = Secrets.generateSecret();
+            saveSecrets(secretFile, secret + "\n");
+            return new Administration(session).rotateSecret(name, secret);
+        }
+    }
+
+    @Command(name = "limit", description = "Limit an account's size and request rate. 0 removes a limit.")
+    static final class LimitCommand extends AccountChangeCommand {
+        @Option(names = "--max-quantity", description = "The largest order or posting.")
+        private @Nullable Long maxQuantity;
+
+        @Option(names = "--max-requests-per-second", description = "The highest rate of requests other than cancels.")
+        private @Nullable Long maxRequestsPerSecond;
+
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).limitAccount(name, maxQuantity, maxRequestsPerSecond);
+        }
+    }
+
+    @Command(name = "disable", description = "Cancel everything that an account has, and refuse its further requests.")
+    static final class DisableCommand extends AccountChangeCommand {
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).disableAccount(name);
+        }
+    }
+
+    @Command(name = "enable", description = "Let a disabled account trade again.")
+    static final class EnableCommand extends AccountChangeCommand {
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).enableAccount(name);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say where to connect and as whom. A secret is never an argument, because other users can list those. */
+final class ConnectionOptions {
+    private static final String SECRET_VARIABLE = "MULBERRY_SECRET";
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(8);
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            defaultValue = "${env:MULBERRY_CONFIG:-.mulberry/cluster/cluster.toml}",
+            description = "The cluster file, also from MULBERRY_CONFIG. Default: ${DEFAULT-VALUE}.")
+    private Path clusterFile = Path.of("");
+
+    @Option(names = "--site", paramLabel = "SITE", description = "The site to connect to. Default: ${DEFAULT-VALUE}.")
+    private String siteName = "a";
+
+    @Option(
+            names = "--account",
+            paramLabel = "NAME",
+            description = "The account to log on as. Default: ${DEFAULT-VALUE}.")
+    private String account = ReferenceData.INITIAL_OPERATOR_NAME;
+
+    @Option(
+            names = "--secret-file",
+            paramLabel = "FILE",
+            description = "The account's secret. Default: " + SECRET_VARIABLE
+                    + ", else operator.secret or accounts.csv beside the cluster file.")
+    private @Nullable Path secretFile;
+
+    ClusterConfiguration readCluster() {
+        return ClusterConfiguration.read(clusterFile);
+    }
+
+    Session openSession(MulberryClient client, ClusterConfiguration cluster) throws IOException {
+        return openSession(client, cluster, NodeId.parseSiteName(siteName.toLowerCase(Locale.ROOT)));
+    }
+
+    Session openSession(MulberryClient client, ClusterConfiguration cluster, int site) throws IOException {
+        List<InetSocketAddress> addresses = cluster.getClientAddresses(site);
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException(cluster.file() + " has no site " + NodeId.formatSiteName(site));
+        }
+        return client.connect(
+                        addresses,
+                        SessionOptions.of(account, readSecret(cluster)).withConnectTimeout(CONNECT_TIMEOUT))
+                .join();
+    }
+
+    private String readSecret(ClusterConfiguration cluster) throws IOException {
+        if (secretFile != null) {
+            if (!Files.isReadable(secretFile)) {
+                throw new IllegalArgumentException(
+                        "--secret-file " + secretFile + " does not exist or is not readable");
+            }
+            return Files.readString(secretFile).strip();
+        }
+        String secret = System.getenv(SECRET_VARIABLE);
+        if (secret != null) {
+            return secret;
+        }
+        if (account.equals(ReferenceData.INITIAL_OPERATOR_NAME)) {
+            return cluster.readOperatorSecret();
+        }
+        Path accountsFile = cluster.file().resolveSibling("accounts.csv");
+        List<AccountDefinition> accounts =
+                Files.exists(accountsFile) ? ReferenceFiles.readAccounts(accountsFile) : List.of();
+        return accounts.stream()
+                .filter(definition -> definition.name().equals(account)
+                        && !definition.secret().isEmpty())
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("no secret for account '" + account
+                        + "': give --secret-file, set " + SECRET_VARIABLE + " or list it in " + accountsFile))
+                .secret();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.mulberry.cli;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.node.control.Account;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.testbed.csv.CsvFile;
+import dev.mulberry.testbed.csv.CsvRow;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
+final class ReferenceFiles {
+    private static final String SYMBOL = "symbol";
+    private static final String ACCOUNT = "account";
+    private static final String ROLE = "role";
+    private static final String SECRET = "secret";
+    private static final String MAX_QUANTITY = "max_quantity";
+    private static final String MAX_RATE = "max_requests_per_second";
+    private static final List<AccountRole> ROLES =
+            List.of(AccountRole.TRADER, AccountRole.DEALER, AccountRole.OPERATOR);
+
+    private ReferenceFiles() {}
+
+    static List<String> readSymbols(Path file) throws IOException {
+        List<String> symbols = new ArrayList<>();
+        CsvFile.readRows(file, List.of(SYMBOL), row -> {
+            String symbol = row.getRequiredText(SYMBOL);
+            if (!Instrument.isValidSymbol(symbol)) {
+                throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
+            }
+            symbols.add(symbol);
+        });
+        return requireRows(file, symbols);
+    }
+
+    static List<AccountDefinition> readAccounts(Path file) throws IOException {
+        Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
+        CsvFile.readRows(file, List.of(ACCOUNT, ROLE), row -> {
+            AccountDefinition account = parseAccount(row);
+            if (accountsByName.put(account.name(), account) != null) {
+                throw new IllegalArgumentException("account " + account.name() + " is listed twice");
+            }
+        });
+        return requireRows(file, List.copyOf(accountsByName.values()));
+    }
+
+    static String formatAccounts(List<AccountDefinition> accounts) throws IOException {
+        StringWriter text = new StringWriter();
+        try (CsvWriter writer =
+                CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+            writer.writeRecord(ACCOUNT, ROLE, SECRET, MAX_QUANTITY, MAX_RATE);
+            for (AccountDefinition account : accounts) {
+                writer.writeRecord(
+                        account.name(),
+                        account.role().name().toLowerCase(Locale.ROOT),
+                        account.secret(),
+                        Objects.toString(account.maxQuantity(), ""),
+                        Objects.toString(account.maxRequestsPerSecond(), ""));
+            }
+        }
+        return text.toString();
+    }
+
+    private static AccountDefinition parseAccount(CsvRow row) {
+        String name = Account.requireValidName(row.getRequiredText(ACCOUNT));
+        String secret = row.hasValue(SECRET) ? Secrets.requireValidSecret(row.getText(SECRET)) : "";
+        return new AccountDefinition(
+                name,
+                row.getChoice(ROLE, ROLES),
+                secret,
+                parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
+                parseLimit(row, MAX_RATE, Integer.MAX_VALUE));
+    }
+
+    private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {
+        if (!row.hasValue(column)) {
+            return null;
+        }
+        long limit = row.getLong(column);
+        if (limit < 0 || limit > maxValue) {
+            throw new IllegalArgumentException(column + " must be 0 (no limit) to " + maxValue + ": " + limit);
+        }
+        return limit;
+    }
+
+    private static <T> List<T> requireRows(Path file, List<T> rows) {
+        if (rows.isEmpty()) {
+            throw new IllegalArgumentException(file + " has no rows below its header");
+        }
+        return rows;
+    }
+}

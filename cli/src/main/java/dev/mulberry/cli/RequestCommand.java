@@ -1,0 +1,100 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.client.RequestHandle;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Outcome;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that sends one request and prints its reports. It exits with 1 if the request is rejected or unresolved. */
+abstract class RequestCommand extends SessionCommand {
+    @Parameters(index = "0", paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
+    private String symbol = "";
+
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "Repeating an id repeats the answer, not the effect. Default: the time in microseconds.")
+    private @Nullable Long requestId;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "How long to wait for other sites to finalize or confirm. Default: ${DEFAULT-VALUE}.")
+    private int waitSeconds = 5;
+
+    abstract Request createRequest(long id, Instrument instrument);
+
+    @Override
+    final int runSession(Session session) {
+        if (session.getLogon().role() == AccountRole.OPERATOR) {
+            throw new IllegalArgumentException("an operator cannot trade; name a dealer or trader with --account");
+        }
+        Request request = createRequest(
+                requestId != null ? requestId : session.nextRequestId(),
+                session.findInstrument(symbol).join());
+        RequestHandle handle = session.submit(request);
+        Outcome firstAnswer = handle.getFirstAnswer()
+                .exceptionally(failure -> {
+                    throw new IllegalStateException(
+                            failure.getMessage() + "; repeat the command at this site with --request-id "
+                                    + request.requestId(),
+                            failure);
+                })
+                .join();
+        boolean confirmed = handle.getConfirmation()
+                .handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, waitSeconds, TimeUnit.SECONDS)
+                .join();
+        // With one site the confirmation fails at the first fill, which can precede the order's last report.
+        Outcome outcome = session.getLogon().siteCount() == 1
+                ? handle.getOutcome().join()
+                : handle.getOutcome().getNow(firstAnswer);
+        if (outcome.isRejected()) {
+            throw new MulberryException(
+                    outcome.reason(),
+                    outcome.detail().isEmpty()
+                            ? "request " + request.requestId() + " changed nothing"
+                            : outcome.detail());
+        }
+        printTable(tabulateReports(outcome.reports(), confirmed));
+        if (!handle.getOutcome().isDone()) {
+            printNote("The request is accepted at this site and becomes final when the other sites answer.");
+        }
+        return ExitCode.OK;
+    }
+
+    private static Table tabulateReports(List<Report> reports, boolean confirmed) {
+        Table table = new Table(
+                "request_id", "report", "price", "quantity", "filled", "remaining", "reason", "fill_id", "durability");
+        for (Report report : reports) {
+            table.addRow(
+                    report.requestId(),
+                    report.type(),
+                    report.price() > 0 ? Prices.toDecimal(report.price()) : "",
+                    report.quantity() > 0 ? report.quantity() : "",
+                    formatQuantity(report.filledQuantity()),
+                    formatQuantity(report.remainingQuantity()),
+                    report.reason() == Reason.NONE ? "" : report.reason(),
+                    report.isFill() ? report.eventId().toString() : "",
+                    !report.isFill() ? "" : confirmed ? "CONFIRMED" : "ACCEPTED");
+        }
+        return table;
+    }
+
+    private static Object formatQuantity(long quantity) {
+        return quantity == Protocol.UNKNOWN_QUANTITY ? "" : quantity;
+    }
+}
