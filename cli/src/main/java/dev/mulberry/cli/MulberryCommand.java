@@ -17,6 +17,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = MulberryCommand.VersionProvider.class,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
+            CheckCommand.class,
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
