@@ -1,0 +1,52 @@
+# Log shipping between sites
+
+## Problem
+
+Each of 64 shards must copy three origin logs between three leaders that can each change at any time. The same code has to
+cover a healthy link (confirmation within 90 ms at a 70 ms round trip), a cut link, and a ten-minute backlog that must
+drain within two minutes without delaying local orders or growing in memory.
+
+## The receiver asks, in every heartbeat
+
+The obvious design pushes from the sender and treats `IMPORTED` events as acknowledgements. It was rejected on paper:
+
+- A site that may not stamp logs no `IMPORTED` event, so its senders would resend forever.
+- A relay would have to guess when the direct link is down, and both sites might send the same backlog.
+- Acknowledgements queue behind the reverse backlog, so two backlogs would throttle each other.
+
+Instead each heartbeat states, per log, "I hold up to *i*; send up to *j*; stream *n*". The message is idempotent, so
+loss, failover, relay, catch-up and a replacement site's first import are all the same case. The sender keeps one cursor
+per log and no retransmission buffer.
+
+Contact requires an *echo* of a recent heartbeat. With plain receipt, a link cut in one direction leaves one site asking a
+peer that cannot hear it, and it never turns to the relay.
+
+## Only the importable prefix is proposed
+
+The engine refuses an event whose dependencies it lacks, so the leader could propose batches as they come. During catch-up
+two logs depend on each other every few milliseconds, and nearly every batch would be written to three disks, refused and
+written again. The leader therefore checks dependencies against what it has already *proposed*. In `CatchUpTest` no import
+is refused.
+
+## Pacing a backlog by its own timestamps
+
+| Option | Objection |
+|---|---|
+| A fixed rate per shard | The hot shard has thirty times the backlog of the others. A rate that suits it lets the other 63 saturate the node |
+| A budget per event loop | Followers apply every import too, and their loops would not be counted |
+| **Replay at eight times the speed of the events' timestamps** | Chosen. Each shard's rate is proportional to its load, with no shared state |
+
+Eight gives 600 s / 7 = 86 s for ten minutes. A floor of 4,000 events/s per log keeps a quiet venue from waiting that long.
+
+The two sites that stayed connected must not drift apart while they import the third's backlog, since each one's new
+events depend on what it has imported. Each stays within what the other has *received*, and ignores its pace for events
+that a recent event of the other depends on. The first rule must be off when the other site has no link of its own: it
+then receives only what this one has committed, and both would wait forever.
+
+## Mistakes
+
+- **Answering is not being usable.** Reachability first meant "heartbeats are echoed". The test of a rolled-back site
+  showed that the other two went on treating it as a destination for quota that it could never sell or return. A site that
+  cannot log events now says so, and is treated as silent and fenced.
+- **A second copy of the restart state.** The rollback check first had its own messages for asking replicas whether they
+  had restarted. Raft's recovery round already collects that, so they were removed.
