@@ -1,0 +1,37 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.storage.history.HistoryQuery;
+import java.util.BitSet;
+import java.util.Objects;
+
+/** A set of account ids, which may include {@link ReportWriter#ALL_ACCOUNTS}. */
+final class AccountFilter {
+    private final BitSet accountIds = new BitSet();
+    private boolean matchesAll;
+
+    void setAccount(int accountId, boolean included) {
+        if (accountId == ReportWriter.ALL_ACCOUNTS) {
+            matchesAll = included;
+        } else {
+            accountIds.set(Objects.checkIndex(accountId, EngineSettings.MAX_ID + 1), included);
+        }
+    }
+
+    void addAll(AccountFilter other) {
+        accountIds.or(other.accountIds);
+        matchesAll |= other.matchesAll;
+    }
+
+    /** Tests an event's account keys, each negative if absent. An event without a first key has no second. */
+    boolean matches(int firstAccountId, int secondAccountId) {
+        return firstAccountId >= 0
+                && (matchesAll
+                        || accountIds.get(firstAccountId)
+                        || (secondAccountId >= 0 && accountIds.get(secondAccountId)));
+    }
+
+    HistoryQuery narrowQuery(HistoryQuery query) {
+        return matchesAll ? query : query.withAccount(accountIds.stream().toArray());
+    }
+}

@@ -1,0 +1,91 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.node.feed.codec.CommandDecoder;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Admits and proposes client commands, and attributes the engine's unlogged outcomes to them.
+ *
+ * <p>A leader applies its own proposals in order, and every client command passes through here, so the command being
+ * applied is always the head of one queue. Matching by request id instead would confuse two copies of a request: a
+ * client could be told that its retry was refused when that was the copy that ran. The gateways' windows bound the
+ * queue.
+ */
+final class CommandIntake {
+    /** Gateways refuse orders long before this is reached, unless very many of them load one shard. */
+    private static final int MAX_UNAPPLIED_BYTES = 8 << 20;
+
+    /** The number of a command that the leader itself issued, which is in no other queue. */
+    private static final long OWN_COMMAND = 0;
+
+    private final LongArrayQueue commandNumbers = new LongArrayQueue();
+    private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
+    private final LongArrayQueue accountIds = new LongArrayQueue();
+    private final LongArrayQueue requestIds = new LongArrayQueue();
+    private final UnsafeBuffer commandBytes = new UnsafeBuffer();
+    private final Shard shard;
+
+    CommandIntake(Shard shard) {
+        this.shard = shard;
+    }
+
+    void submitCommand(Subscription sender, CommandDecoder command) {
+        long commandNumber = command.commandNumber();
+        boolean refusable = command.refusable() != 0;
+        command.wrapCommand(commandBytes);
+        if (refusable && shard.getNodeContext().isDiskNearlyFull()) {
+            sender.addRefusal(commandNumber, Reason.DISK_FULL);
+        } else if (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+            sender.addRefusal(commandNumber, Reason.OVERLOADED);
+        } else {
+            commandNumbers.addLong(commandNumber);
+            senders.add(sender);
+            accountIds.addLong(command.accountId());
+            requestIds.addLong(command.requestId());
+            shard.propose(commandBytes, 0, commandBytes.capacity());
+        }
+    }
+
+    void submitOwnCommand(DirectBuffer command, int length) {
+        commandNumbers.addLong(OWN_COMMAND);
+        shard.propose(command, 0, length);
+    }
+
+    /** Returns whether an outcome is that of a gateway's command, and not of a deferred cancel that runs before it. */
+    boolean isApplying(int accountId, long requestId) {
+        return hasCurrentSender() && accountIds.peekLong() == accountId && requestIds.peekLong() == requestId;
+    }
+
+    Subscription getCurrentSender() {
+        return senders.element();
+    }
+
+    long getCurrentCommandNumber() {
+        return commandNumbers.peekLong();
+    }
+
+    void completeCurrentCommand() {
+        if (hasCurrentSender()) {
+            senders.remove().onCommandApplied(commandNumbers.peekLong());
+            accountIds.pollLong();
+            requestIds.pollLong();
+        }
+        commandNumbers.pollLong();
+    }
+
+    void clear() {
+        commandNumbers.clear();
+        senders.clear();
+        accountIds.clear();
+        requestIds.clear();
+    }
+
+    private boolean hasCurrentSender() {
+        return !commandNumbers.isEmpty() && commandNumbers.peekLong() != OWN_COMMAND;
+    }
+}

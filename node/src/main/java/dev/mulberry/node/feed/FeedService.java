@@ -1,0 +1,235 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.feed.codec.CommandDecoder;
+import dev.mulberry.node.feed.codec.PresenceDecoder;
+import dev.mulberry.node.feed.codec.QueryDecoder;
+import dev.mulberry.node.feed.codec.RemoveAccountDecoder;
+import dev.mulberry.node.feed.codec.ReplayRequestDecoder;
+import dev.mulberry.node.feed.codec.RequestBatchDecoder;
+import dev.mulberry.node.feed.codec.SubscriptionEndedEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Serves the gateway loops of a site while this replica leads its shard.
+ *
+ * <p>An account joins a subscription's filter in one way only: through a replay that reaches the end of the logs. The
+ * last page and the live events share one ordered channel, so there is neither a gap nor an overlap between them. A
+ * logon, a reconnect, a leader change and a slow reader all use that one mechanism.
+ */
+public final class FeedService implements ShardService {
+    /** The longest interval between the batches of a healthy gateway. */
+    public static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long SUBSCRIPTION_TIMEOUT_NANOS = 4 * KEEPALIVE_INTERVAL_NANOS;
+
+    private final List<Subscription> openSubscriptions = new ArrayList<>();
+    /** Keeps a gateway's last subscription after it ends, so that a delayed first batch cannot reopen it. */
+    private final Int2ObjectHashMap<Subscription> subscriptionsByGateway = new Int2ObjectHashMap<>();
+
+    private final BatchReader reader = new BatchReader();
+    private final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
+    private final CommandDecoder commandDecoder = new CommandDecoder();
+    private final Shard shard;
+    private final MergedHistory history;
+    private final CommandIntake intake;
+    private final DisconnectTimers disconnectTimers;
+    private final QueryServer queryServer;
+
+    public FeedService(Shard shard) {
+        this.shard = shard;
+        history = new MergedHistory(shard);
+        intake = new CommandIntake(shard);
+        disconnectTimers = new DisconnectTimers(shard, intake, openSubscriptions);
+        queryServer = new QueryServer(shard, history);
+    }
+
+    @Override
+    public int getSchemaId() {
+        return RequestBatchDecoder.SCHEMA_ID;
+    }
+
+    @Override
+    public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
+        int templateId = reader.openBatch(buffer, offset, length);
+        if (templateId == RequestBatchDecoder.TEMPLATE_ID) {
+            onRequestBatch(source, reader.decode(batchDecoder));
+        } else if (templateId == QueryDecoder.TEMPLATE_ID) {
+            QueryDecoder query = reader.decode(new QueryDecoder());
+            if (isLeaderOf(query.term())) {
+                queryServer.onQuery(source, query);
+            }
+        }
+    }
+
+    @Override
+    public void onLeadershipGained() {
+        disconnectTimers.onLeadershipGained();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        openSubscriptions.forEach(Subscription::close);
+        openSubscriptions.clear();
+        subscriptionsByGateway.clear();
+        intake.clear();
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+        for (Subscription subscription : openSubscriptions) {
+            if (Address.getNodeId(subscription.getGatewayAddress()) == nodeId) {
+                subscription.close();
+            }
+        }
+    }
+
+    @Override
+    public void onEvent(int origin, long index, long runningHash, Event event) {
+        int accountId = event.getAccountId();
+        int postingAccountId = event.getPostingAccountId();
+        for (int i = 0; i < openSubscriptions.size(); i++) {
+            Subscription subscription = openSubscriptions.get(i);
+            if (subscription.getFilter().matches(accountId, postingAccountId)) {
+                subscription.addEvent(origin, index, event);
+            }
+        }
+    }
+
+    @Override
+    public void onDuplicate(int accountId, long requestId, int instrumentId, long firstEventIndex) {
+        if (intake.isApplying(accountId, requestId)) {
+            intake.getCurrentSender().addDuplicate(intake.getCurrentCommandNumber(), firstEventIndex);
+        }
+    }
+
+    @Override
+    public void onRefused(int accountId, long requestId, int instrumentId, Reason reason) {
+        if (intake.isApplying(accountId, requestId)) {
+            intake.getCurrentSender().addRefusal(intake.getCurrentCommandNumber(), reason);
+        }
+    }
+
+    @Override
+    public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        if (intake.isApplying(accountId, requestId)) {
+            intake.getCurrentSender().addDeferredCancel(intake.getCurrentCommandNumber(), targetRequestId);
+        }
+    }
+
+    @Override
+    public void onRequestApplied() {
+        intake.completeCurrentCommand();
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        if (!shard.isLeader()) {
+            return Loop.NO_DEADLINE;
+        }
+        long deadlineNanos = Loop.NO_DEADLINE;
+        for (int i = openSubscriptions.size() - 1; i >= 0; i--) {
+            Subscription subscription = openSubscriptions.get(i);
+            subscription.flush();
+            long expiryNanos = subscription.getLastReceiveNanos() + SUBSCRIPTION_TIMEOUT_NANOS;
+            if (subscription.isOpen() && nowNanos < expiryNanos) {
+                deadlineNanos = Math.min(deadlineNanos, expiryNanos);
+            } else {
+                subscription.close();
+                disconnectTimers.onSubscriptionEnded(openSubscriptions.remove(i));
+            }
+        }
+        return Math.min(deadlineNanos, disconnectTimers.poll(nowNanos));
+    }
+
+    private boolean isLeaderOf(long term) {
+        return shard.isLeader() && shard.getRaftGroup().getTerm() == term;
+    }
+
+    private void onRequestBatch(int gatewayAddress, RequestBatchDecoder batch) {
+        long subscriptionId = batch.subscriptionId();
+        Subscription subscription = subscriptionsByGateway.get(gatewayAddress);
+        if (batch.sequence() == 1
+                && isLeaderOf(batch.term())
+                && (subscription == null || subscription.isSupersededBy(subscriptionId))) {
+            if (subscription != null) {
+                subscription.close();
+            }
+            subscription = new Subscription(shard, history, gatewayAddress, subscriptionId);
+            subscriptionsByGateway.put(gatewayAddress, subscription);
+            openSubscriptions.add(subscription);
+        }
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        if (subscription != null && subscription.acceptBatch(subscriptionId, batch.sequence(), nowNanos)) {
+            readItems(subscription);
+        } else {
+            BatchWriter reply = new BatchWriter();
+            reply.endMessage(reply.beginMessage(new SubscriptionEndedEncoder()).subscriptionId(subscriptionId));
+            shard.send(gatewayAddress, reply.getBuffer(), 0, reply.getLength());
+        }
+    }
+
+    private void readItems(Subscription subscription) {
+        boolean hasCommand = false;
+        while (reader.nextMessage()) {
+            switch (reader.getTemplateId()) {
+                case CommandDecoder.TEMPLATE_ID -> {
+                    hasCommand = true;
+                    intake.submitCommand(subscription, reader.decode(commandDecoder));
+                }
+                case ReplayRequestDecoder.TEMPLATE_ID ->
+                    startReplay(subscription, reader.decode(new ReplayRequestDecoder()));
+                case RemoveAccountDecoder.TEMPLATE_ID -> {
+                    RemoveAccountDecoder removal = reader.decode(new RemoveAccountDecoder());
+                    subscription.getFilter().setAccount(removal.accountId(), false);
+                }
+                case PresenceDecoder.TEMPLATE_ID -> {
+                    PresenceDecoder presence = reader.decode(new PresenceDecoder());
+                    disconnectTimers.onPresence(subscription, presence.accountId(), presence.timeoutMillis());
+                }
+                default -> {
+                    subscription.close();
+                    return;
+                }
+            }
+        }
+        if (!hasCommand) {
+            subscription.requireSend();
+        }
+    }
+
+    private void startReplay(Subscription subscription, ReplayRequestDecoder request) {
+        long replayId = request.replayId();
+        Cursor after = request.fromPresent() != 0 ? history.getEnd() : Cursor.of(request::after);
+        AccountFilter accounts = new AccountFilter();
+        request.accounts().forEach(account -> accounts.setAccount(account.accountId(), true));
+        if (tryFinishReplay(subscription, replayId, accounts, MergedPage.createEmpty(after))) {
+            return;
+        }
+        history.readPage(after, accounts.narrowQuery(history.createFilter()), Long.MAX_VALUE, page -> {
+            if (subscription.isOpen()
+                    && (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page))) {
+                subscription.addReplayPage(replayId, page, false);
+            }
+            shard.requestPoll();
+        });
+    }
+
+    private boolean tryFinishReplay(Subscription subscription, long replayId, AccountFilter accounts, MergedPage page) {
+        MergedPage lastPage = history.extendToEnd(page, accounts);
+        if (lastPage != null) {
+            subscription.getFilter().addAll(accounts);
+            subscription.addReplayPage(replayId, lastPage, true);
+        }
+        return lastPage != null;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryPage;
+import dev.mulberry.storage.history.HistoryQuery;
+import dev.mulberry.storage.history.OriginLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a shard's origin logs as one history, addressed by client positions. Callbacks run on the shard's loop. */
+final class MergedHistory {
+    /** The most events that {@link #extendToEnd} examines, which bounds its time on the loop. */
+    private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 2048;
+
+    private static final int ORIGIN_PAGE_BYTES = 64 * 1024;
+
+    private final Shard shard;
+    private final int originCount;
+    private final int originPageBytes;
+    private final HistoryEvent recentEvent = new HistoryEvent();
+
+    MergedHistory(Shard shard) {
+        this.shard = shard;
+        originCount = shard.getNodeContext().getTopology().getSiteCount();
+        originPageBytes = shard.getNodeContext().getSettings().scaleSize(ORIGIN_PAGE_BYTES, 1024);
+    }
+
+    int getOriginCount() {
+        return originCount;
+    }
+
+    OriginLog getLog(int origin) {
+        return shard.getHistory().getLog(origin);
+    }
+
+    long getPosition(int origin, long index) {
+        return LogPosition.pack(shard.getEngine().getIncarnationAt(origin, index), index);
+    }
+
+    long getEndPosition(int origin) {
+        return origin < originCount ? getPosition(origin, getLog(origin).getLastIndex()) : LogPosition.START;
+    }
+
+    Cursor getEnd() {
+        return Cursor.of(this::getEndPosition);
+    }
+
+    /** Returns the cursor before the oldest events that retention has kept. */
+    Cursor getStart() {
+        Cursor start = new Cursor();
+        for (int origin = 0; origin < originCount; origin++) {
+            start.set(
+                    origin,
+                    getPosition(origin, getLog(origin).getStartPosition().index()));
+        }
+        return start;
+    }
+
+    /** Returns a filter that matches every event, for the caller to narrow. Its index range is not used. */
+    HistoryQuery createFilter() {
+        return HistoryQuery.ofRange(1, Long.MAX_VALUE, originPageBytes);
+    }
+
+    /** Reads the next events that match {@code filter}. A page may be empty before the end, but always advances. */
+    void readPage(Cursor after, HistoryQuery filter, long maxTimestamp, Consumer<MergedPage> callback) {
+        PageMerge merge = new PageMerge(maxTimestamp, callback);
+        for (int origin = 0; origin < originCount; origin++) {
+            merge.readOrigin(origin, LogPosition.getIndex(after.get(origin)) + 1, filter);
+        }
+    }
+
+    /**
+     * Returns {@code page} extended to the present end of the logs, or null if too many events follow it to read them
+     * without leaving the loop.
+     */
+    @Nullable
+    MergedPage extendToEnd(MergedPage page, AccountFilter accounts) {
+        Cursor end = getEnd();
+        if (end.countEvents() - page.next().countEvents() > MAX_SYNCHRONOUS_EVENT_COUNT) {
+            return null;
+        }
+        List<LoggedEvent> events = new ArrayList<>(page.events());
+        for (int origin = 0; origin < originCount; origin++) {
+            OriginLog log = getLog(origin);
+            for (long index = LogPosition.getIndex(page.next().get(origin)) + 1; index <= log.getLastIndex(); index++) {
+                if (!log.readRecent(index, recentEvent)) {
+                    return null;
+                }
+                if (accounts.matches(recentEvent.getFirstAccount(), recentEvent.getSecondAccount())) {
+                    events.add(copyEvent(origin, recentEvent));
+                }
+            }
+        }
+        events.sort(LoggedEvent.HISTORY_ORDER);
+        return new MergedPage(Reason.NONE, events, end, true);
+    }
+
+    LoggedEvent copyEvent(int origin, HistoryEvent event) {
+        byte[] bytes = new byte[event.getLength()];
+        event.getBuffer().getBytes(event.getOffset(), bytes);
+        return new LoggedEvent(
+                origin, getPosition(origin, event.getIndex()), event.getTimestamp(), new UnsafeBuffer(bytes));
+    }
+
+    static Reason getFailure(HistoryPage page) {
+        return switch (page.getStatus()) {
+            case OK -> Reason.NONE;
+            case EXPIRED -> Reason.HISTORY_EXPIRED;
+            case UNAVAILABLE -> Reason.UNAVAILABLE;
+        };
+    }
+
+    /** Collects one page per origin, and keeps the events that no unread event of any origin can precede. */
+    private final class PageMerge {
+        private final List<LoggedEvent> events = new ArrayList<>();
+        /** The last event read from each origin that has more. */
+        private final List<LoggedEvent> bounds = new ArrayList<>();
+
+        private final Cursor next = new Cursor();
+        private final long maxTimestamp;
+        private final Consumer<MergedPage> callback;
+        private Reason failure = Reason.NONE;
+        private boolean hasUnboundedOrigin;
+        private int pageCount;
+
+        PageMerge(long maxTimestamp, Consumer<MergedPage> callback) {
+            this.maxTimestamp = maxTimestamp;
+            this.callback = callback;
+        }
+
+        /** All origins are read up to their ends at one instant, which is a causally complete cut. */
+        void readOrigin(int origin, long fromIndex, HistoryQuery filter) {
+            long toIndex = getLog(origin).getLastIndex();
+            HistoryQuery query = new HistoryQuery(
+                    fromIndex,
+                    toIndex,
+                    filter.maxBytes(),
+                    filter.minTimestamp(),
+                    filter.accounts(),
+                    filter.instrument());
+            getLog(origin).read(query, page -> {
+                addPage(origin, page, page.getNextIndex() > toIndex);
+                if (++pageCount == originCount) {
+                    callback.accept(mergePages());
+                }
+            });
+        }
+
+        private void addPage(int origin, HistoryPage page, boolean complete) {
+            if (page.getStatus() != HistoryPage.Status.OK) {
+                failure = getFailure(page);
+            }
+            for (int row = 0; row < page.getEventCount(); row++) {
+                events.add(copyEvent(origin, page.getEvent(row)));
+            }
+            next.set(origin, getPosition(origin, page.getNextIndex() - 1));
+            if (!complete && page.getEventCount() == 0) {
+                hasUnboundedOrigin = true;
+            } else if (!complete && events.getLast().timestamp() <= maxTimestamp) {
+                bounds.add(events.getLast());
+            }
+        }
+
+        private MergedPage mergePages() {
+            if (failure != Reason.NONE) {
+                return new MergedPage(failure, List.of(), getStart(), false);
+            }
+            events.sort(LoggedEvent.HISTORY_ORDER);
+            bounds.sort(LoggedEvent.HISTORY_ORDER);
+            int eventCount = 0;
+            while (!hasUnboundedOrigin && eventCount < events.size() && isWithinBounds(events.get(eventCount))) {
+                eventCount++;
+            }
+            MergedPage page = new MergedPage(failure, events, next, false).truncate(eventCount);
+            return new MergedPage(failure, page.events(), page.next(), !hasUnboundedOrigin && bounds.isEmpty());
+        }
+
+        private boolean isWithinBounds(LoggedEvent event) {
+            return event.timestamp() <= maxTimestamp
+                    && (bounds.isEmpty() || LoggedEvent.HISTORY_ORDER.compare(event, bounds.getFirst()) <= 0);
+        }
+    }
+}

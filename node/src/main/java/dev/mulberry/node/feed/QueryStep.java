@@ -1,0 +1,57 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.node.feed.codec.QueryResultEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.QueryRejectedEncoder;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * One step of a client query at the leader, and the way back to its gateway.
+ *
+ * @param accountId whose data the client may see, or {@link ReportWriter#ALL_ACCOUNTS}
+ * @param duplicatePosition where the answer to a repeated request starts, or 0 for an ordinary query
+ * @param continuation zeros, or what the previous step passed to {@link #sendPart}
+ */
+record QueryStep(
+        Shard shard, int gatewayAddress, long stepId, int accountId, long duplicatePosition, Cursor continuation) {
+    /** Larger results take the bulk connection, so that they delay no execution report. */
+    private static final int BULK_THRESHOLD_BYTES = 8 * 1024;
+
+    short getShardId() {
+        return (short) shard.getShardId();
+    }
+
+    boolean maySeeAccount(int ownerAccountId) {
+        return accountId == ReportWriter.ALL_ACCOUNTS || accountId == ownerAccountId;
+    }
+
+    void sendLast(FrameWriter frames) {
+        sendPart(frames, true, new Cursor());
+    }
+
+    void sendPart(FrameWriter frames, boolean last, Cursor nextContinuation) {
+        BatchWriter message = new BatchWriter();
+        QueryResultEncoder result =
+                message.beginMessage(new QueryResultEncoder()).stepId(stepId).last(BatchWriter.encodeFlag(last));
+        nextContinuation.writeTo(result::putContinuation);
+        message.endMessage(result.putFrames(frames.getBuffer(), 0, frames.getLength()));
+        int destination = frames.getLength() > BULK_THRESHOLD_BYTES ? Address.toBulk(gatewayAddress) : gatewayAddress;
+        shard.send(destination, message.getBuffer(), 0, message.getLength());
+    }
+
+    void sendRejection(long queryId, Reason reason, String detail) {
+        FrameWriter frames = new FrameWriter();
+        frames.endFrame(frames.beginFrame(new QueryRejectedEncoder())
+                .queryId(queryId)
+                .reason(reason)
+                .detail(detail));
+        sendLast(frames);
+    }
+
+    void sendReadFailure(long queryId, Reason failure) {
+        String cause = failure == Reason.HISTORY_EXPIRED ? "has been archived" : "is being repaired";
+        sendRejection(queryId, failure, "that part of the history of shard " + getShardId() + " " + cause);
+    }
+}

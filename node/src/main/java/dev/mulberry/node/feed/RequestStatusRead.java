@@ -1,0 +1,145 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestRejectedEncoder;
+import dev.mulberry.protocol.RequestStatusEncoder;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import dev.mulberry.storage.history.HistoryPage;
+import dev.mulberry.storage.history.HistoryQuery;
+
+/**
+ * One step of the search for a request's reports in history. It serves a status query, and it repeats the answer to a
+ * duplicate request, which is therefore the same answer without any being stored.
+ */
+final class RequestStatusRead {
+    /** The reports of one step must fit the 16-bit length of {@code RequestStatus.reports}. */
+    private static final int MAX_REPORT_BYTES = 48 * 1024;
+
+    /** Most answers are one or two adjacent events, so the first step reads no further than that. */
+    private static final int MAX_ADJACENT_BYTES = 1024;
+
+    private final FrameWriter reports = new FrameWriter();
+    private final Event event = new Event();
+    private final MergedHistory history;
+    private final QueryStep step;
+    private final ReportWriter reportWriter;
+    private final boolean duplicate;
+    private final long queryId;
+    private final long requestId;
+    private final int instrumentId;
+
+    RequestStatusRead(MergedHistory history, QueryStep step, RequestStatusQueryDecoder query) {
+        this.history = history;
+        this.step = step;
+        duplicate = step.duplicatePosition() != 0;
+        reportWriter = new ReportWriter(step.getShardId(), duplicate);
+        queryId = query.queryId();
+        requestId = query.requestId();
+        instrumentId = query.instrumentId();
+    }
+
+    void start() {
+        if (!duplicate) {
+            searchHistory(step.continuation(), Long.MIN_VALUE);
+            return;
+        }
+        int site = step.shard().getNodeContext().getSite();
+        long firstIndex = LogPosition.getIndex(step.duplicatePosition());
+        history.getLog(site).read(HistoryQuery.ofRange(firstIndex, Long.MAX_VALUE, MAX_ADJACENT_BYTES), page -> {
+            if (page.getEventCount() == 0) {
+                sendFailure(MergedHistory.getFailure(page));
+            } else if (!trySendAdjacentAnswer(site, page)) {
+                Cursor after = new Cursor().set(site, step.duplicatePosition() - 1);
+                searchHistory(
+                        after.advanceTo(step.continuation()), page.getEvent(0).getTimestamp());
+            }
+        });
+    }
+
+    private boolean trySendAdjacentAnswer(int site, HistoryPage page) {
+        for (int row = 0;
+                row < page.getEventCount() && addReports(history.copyEvent(site, page.getEvent(row)));
+                row++) {
+            if (ReportWriter.isTerminal(event)) {
+                step.sendLast(reports);
+                return true;
+            }
+        }
+        reports.clear();
+        return false;
+    }
+
+    private void searchHistory(Cursor after, long minTimestamp) {
+        HistoryQuery filter = history.createFilter()
+                .withAccount(step.accountId())
+                .withInstrument(instrumentId)
+                .withMinTimestamp(minTimestamp);
+        history.readPage(history.getStart().advanceTo(after), filter, Long.MAX_VALUE, this::onPage);
+    }
+
+    private void onPage(MergedPage page) {
+        if (page.failure() != Reason.NONE) {
+            sendFailure(page.failure());
+            return;
+        }
+        int eventCount = 0;
+        while (eventCount < page.events().size() && reports.getLength() < MAX_REPORT_BYTES) {
+            if (addReports(page.events().get(eventCount++)) && duplicate && ReportWriter.isTerminal(event)) {
+                step.sendLast(reports);
+                return;
+            }
+        }
+        MergedPage examined = page.truncate(eventCount);
+        step.sendPart(duplicate ? reports : wrapReports(examined), examined.endReached(), examined.next());
+    }
+
+    /** Decodes {@code logged} into {@link #event}, and returns whether it belongs to the answer. */
+    private boolean addReports(LoggedEvent logged) {
+        logged.decodeInto(event);
+        boolean matches = event.getInstrumentId() == instrumentId && (duplicate ? answersRequest() : mentionsRequest());
+        if (matches) {
+            reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), event);
+        }
+        return matches;
+    }
+
+    private boolean answersRequest() {
+        return event.getAccountId() == step.accountId()
+                && (event.getRequestId() == requestId
+                        || (event.getType() == EventType.ORDER_CANCELLED && event.getTargetRequestId() == requestId));
+    }
+
+    private boolean mentionsRequest() {
+        return event.getAccountId() == step.accountId()
+                ? (event.getRequestId() == requestId || event.getTargetRequestId() == requestId)
+                : event.get(EventField.POSTING_REQUEST_ID) == requestId;
+    }
+
+    private FrameWriter wrapReports(MergedPage examined) {
+        FrameWriter frames = new FrameWriter();
+        RequestStatusEncoder status = frames.beginFrame(new RequestStatusEncoder())
+                .queryId(queryId)
+                .last(Protocol.encodeBoolean(examined.endReached()));
+        examined.next().writeTo(status::putCursor);
+        frames.endFrame(status.putReports(reports.getBuffer(), 0, reports.getLength()));
+        return frames;
+    }
+
+    private void sendFailure(Reason failure) {
+        if (!duplicate) {
+            step.sendReadFailure(queryId, failure);
+            return;
+        }
+        reports.endFrame(reports.beginFrame(new RequestRejectedEncoder())
+                .requestId(requestId)
+                .reason(Reason.OUTCOME_UNKNOWN)
+                .detail("the request has already run, and its answer cannot be read from history: " + failure));
+        step.sendLast(reports);
+    }
+}

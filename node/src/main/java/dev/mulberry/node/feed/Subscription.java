@@ -1,0 +1,203 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.feed.codec.CancelDeferredEncoder;
+import dev.mulberry.node.feed.codec.ClosedLogEncoder;
+import dev.mulberry.node.feed.codec.CommandDuplicateEncoder;
+import dev.mulberry.node.feed.codec.CommandRefusedEncoder;
+import dev.mulberry.node.feed.codec.FeedBatchEncoder;
+import dev.mulberry.node.feed.codec.LiveEventEncoder;
+import dev.mulberry.node.feed.codec.ReplayPageEncoder;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Reason;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** The leader's end of one gateway loop's subscription: its filter, its sequence numbers and its next batch. */
+final class Subscription {
+    /** Items are added to a batch only below this size, which leaves room for the largest replay page. */
+    private static final int FULL_BATCH_BYTES = 64 * 1024;
+
+    /** Ids this close below the current one come from the same gateway process, and are therefore stale. */
+    private static final long STALE_ID_RANGE = 1L << 32;
+
+    private final AccountFilter filter = new AccountFilter();
+    private final Int2IntHashMap disconnectTimeoutMillisByAccount = new Int2IntHashMap(0);
+    private final BatchWriter batch = new BatchWriter();
+    private final FeedBatchEncoder batchEncoder = new FeedBatchEncoder();
+    private final LiveEventEncoder eventEncoder = new LiveEventEncoder();
+    private final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
+    /** The oldest incarnation of each origin that has not been reported as closed. */
+    private final int[] openIncarnations;
+
+    private final Shard shard;
+    private final MergedHistory history;
+    private final int site;
+    private final int gatewayAddress;
+    private final long id;
+    private boolean open = true;
+    private boolean sendRequired;
+    private long receivedSequence;
+    private long sentSequence;
+    private long lastReceiveNanos;
+    private long appliedCommandNumber;
+    /** The gateway is told of every advance of the confirmed index up to this one. */
+    private long awaitedConfirmedIndex;
+
+    private long sentConfirmedIndex;
+
+    Subscription(Shard shard, MergedHistory history, int gatewayAddress, long id) {
+        this.shard = shard;
+        this.history = history;
+        this.gatewayAddress = gatewayAddress;
+        this.id = id;
+        site = shard.getNodeContext().getSite();
+        openIncarnations = new int[history.getOriginCount()];
+        batch.endMessage(batch.beginMessage(batchEncoder));
+        addClosedLogs();
+    }
+
+    int getGatewayAddress() {
+        return gatewayAddress;
+    }
+
+    AccountFilter getFilter() {
+        return filter;
+    }
+
+    /** Returns the mutable timeouts of the accounts that have a cancel-on-disconnect session at the gateway. */
+    Int2IntHashMap getDisconnectTimeoutMillisByAccount() {
+        return disconnectTimeoutMillisByAccount;
+    }
+
+    long getLastReceiveNanos() {
+        return lastReceiveNanos;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    void close() {
+        open = false;
+    }
+
+    boolean isSupersededBy(long otherId) {
+        return Long.compareUnsigned(id - otherId, STALE_ID_RANGE) >= 0;
+    }
+
+    /** Returns whether the batch is the next one of this subscription. Any other batch with this id closes it. */
+    boolean acceptBatch(long subscriptionId, long sequence, long nowNanos) {
+        if (subscriptionId != id) {
+            return false;
+        }
+        open &= sequence == ++receivedSequence;
+        lastReceiveNanos = nowNanos;
+        return open;
+    }
+
+    void requireSend() {
+        sendRequired = true;
+    }
+
+    void onCommandApplied(long commandNumber) {
+        appliedCommandNumber = commandNumber;
+        sendRequired = true;
+    }
+
+    void addEvent(int origin, long index, Event event) {
+        long position = history.getPosition(origin, index);
+        if (LogPosition.getIncarnation(position) > openIncarnations[origin]) {
+            addClosedLogs();
+        }
+        if (origin == site && event.getType() == EventType.FILL) {
+            awaitedConfirmedIndex = index;
+        }
+        endItem(batch.beginMessage(eventEncoder)
+                .origin((short) origin)
+                .position(position)
+                .putEvent(event.getBuffer(), event.getOffset(), event.getLength()));
+    }
+
+    void addReplayPage(long replayId, MergedPage page, boolean live) {
+        addClosedLogs();
+        awaitedConfirmedIndex = history.getLog(site).getLastIndex();
+        ReplayPageEncoder encoder = batch.beginMessage(new ReplayPageEncoder())
+                .replayId(replayId)
+                .reason(page.failure().value())
+                .live(BatchWriter.encodeFlag(live));
+        page.next().writeTo(encoder::putNext);
+        ReplayPageEncoder.EventsEncoder events =
+                encoder.eventsCount(page.events().size());
+        for (LoggedEvent event : page.events()) {
+            events.next()
+                    .origin((short) event.origin())
+                    .position(event.position())
+                    .putEvent(event.bytes(), 0, event.bytes().capacity());
+        }
+        endItem(encoder);
+    }
+
+    void addRefusal(long commandNumber, Reason reason) {
+        endItem(batch.beginMessage(refusedEncoder).commandNumber(commandNumber).reason(reason.value()));
+    }
+
+    void addDuplicate(long commandNumber, long firstEventIndex) {
+        endItem(batch.beginMessage(new CommandDuplicateEncoder())
+                .commandNumber(commandNumber)
+                .firstPosition(history.getPosition(site, firstEventIndex)));
+    }
+
+    void addDeferredCancel(long commandNumber, long targetRequestId) {
+        endItem(batch.beginMessage(new CancelDeferredEncoder())
+                .commandNumber(commandNumber)
+                .targetRequestId(targetRequestId));
+    }
+
+    /** Sends a batch if the gateway needs one. */
+    void flush() {
+        addClosedLogs();
+        boolean confirmationDue = sentConfirmedIndex < awaitedConfirmedIndex
+                && sentConfirmedIndex < shard.getEngine().getConfirmedIndex(site);
+        if (sendRequired || confirmationDue) {
+            sendBatch();
+        }
+    }
+
+    private void addClosedLogs() {
+        for (int origin = 0; origin < openIncarnations.length; origin++) {
+            long cutoffIndex;
+            while ((cutoffIndex = shard.getEngine().getCutoffIndex(origin, openIncarnations[origin]))
+                    != ShardEngine.NO_CUTOFF) {
+                batch.endMessage(batch.beginMessage(new ClosedLogEncoder())
+                        .origin((short) origin)
+                        .lastPosition(LogPosition.pack(openIncarnations[origin]++, cutoffIndex)));
+                sendRequired = true;
+            }
+        }
+    }
+
+    private void endItem(MessageEncoderFlyweight encoder) {
+        batch.endMessage(encoder);
+        sendRequired = true;
+        if (batch.getLength() >= FULL_BATCH_BYTES) {
+            sendBatch();
+        }
+    }
+
+    private void sendBatch() {
+        sentConfirmedIndex = shard.getEngine().getConfirmedIndex(site);
+        batchEncoder
+                .subscriptionId(id)
+                .sequence(++sentSequence)
+                .appliedCommandNumber(appliedCommandNumber)
+                .putCursor(history.getEndPosition(0), history.getEndPosition(1), history.getEndPosition(2))
+                .confirmedPosition(history.getPosition(site, sentConfirmedIndex));
+        open = open && shard.send(gatewayAddress, batch.getBuffer(), 0, batch.getLength());
+        sendRequired = false;
+        batch.endMessage(batch.clear().beginMessage(batchEncoder));
+    }
+}
