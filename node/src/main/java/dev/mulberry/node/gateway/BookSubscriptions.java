@@ -1,0 +1,214 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.feed.codec.MessageHeaderDecoder;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.BookEncoder;
+import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.BookQueryEncoder;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Conflated book updates. The gateway polls each subscribed book once for all its sessions, and passes it on when it has
+ * changed. The leader keeps no state and does no work per order, and a slow reader simply gets the latest book later.
+ */
+final class BookSubscriptions {
+    /** Refreshes happen on this grid, so it is also the shortest update interval. */
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Bounds the load on the leaders. With more books due than this, every book is refreshed less often. */
+    private static final int MAX_REFRESHES_PER_TICK = 128;
+
+    private static final int MAX_VISITS_PER_TICK = 4096;
+    private static final int MAX_SUBSCRIPTIONS_PER_SESSION = 4096;
+
+    private record BookKey(Instrument instrument, int depth) {}
+
+    private final Map<BookKey, BookFeed> feedsByKey = new HashMap<>();
+    private final ArrayDeque<BookFeed> visitOrder = new ArrayDeque<>();
+    private final Map<Session, Map<Long, Subscriber>> subscribersBySession = new HashMap<>();
+    private final GatewayContext context;
+    private final List<ShardChannel> channels;
+    private final QueryRouter router;
+    private long nextTickNanos;
+
+    BookSubscriptions(GatewayContext context, List<ShardChannel> channels, QueryRouter router) {
+        this.context = context;
+        this.channels = channels;
+        this.router = router;
+    }
+
+    void addSubscription(Session session, Instrument instrument, BookQueryDecoder query) {
+        removeSubscription(session, query.queryId());
+        Map<Long, Subscriber> subscribers = subscribersBySession.computeIfAbsent(session, _ -> new HashMap<>());
+        if (subscribers.size() >= MAX_SUBSCRIPTIONS_PER_SESSION) {
+            String detail = "a session can have at most " + MAX_SUBSCRIPTIONS_PER_SESSION + " book subscriptions";
+            session.rejectQuery(query.queryId(), new Rejection(Reason.INVALID_ARGUMENT, detail));
+            return;
+        }
+        BookFeed feed = feedsByKey.computeIfAbsent(new BookKey(instrument, query.depth()), key -> {
+            visitOrder.addFirst(new BookFeed(key));
+            return visitOrder.getFirst();
+        });
+        Subscriber subscriber = new Subscriber(session, feed, query, context.getNowNanos());
+        subscribers.put(query.queryId(), subscriber);
+        feed.subscribers.add(subscriber);
+        feed.nextRefreshNanos = 0;
+    }
+
+    void removeSubscription(Session session, long queryId) {
+        Map<Long, Subscriber> subscribers = subscribersBySession.get(session);
+        Subscriber subscriber = subscribers == null ? null : subscribers.remove(queryId);
+        if (subscriber != null) {
+            subscriber.feed.subscribers.remove(subscriber);
+        }
+    }
+
+    void removeSession(Session session) {
+        Map<Long, Subscriber> subscribers = subscribersBySession.remove(session);
+        if (subscribers != null) {
+            subscribers.values().forEach(subscriber -> subscriber.feed.subscribers.remove(subscriber));
+        }
+    }
+
+    long poll(long nowNanos) {
+        if (nowNanos >= nextTickNanos) {
+            nextTickNanos = nowNanos + TICK_NANOS;
+            refreshDueFeeds(nowNanos);
+        }
+        return visitOrder.isEmpty() ? Loop.NO_DEADLINE : nextTickNanos;
+    }
+
+    private void refreshDueFeeds(long nowNanos) {
+        int visitCount = Math.min(visitOrder.size(), MAX_VISITS_PER_TICK);
+        for (int refreshCount = 0; visitCount > 0 && refreshCount < MAX_REFRESHES_PER_TICK; visitCount--) {
+            BookFeed feed = visitOrder.remove();
+            if (feed.subscribers.isEmpty()) {
+                feedsByKey.remove(feed.key);
+                continue;
+            }
+            visitOrder.add(feed);
+            if (!feed.refreshing && nowNanos >= feed.nextRefreshNanos) {
+                feed.startRefresh();
+                refreshCount++;
+            }
+        }
+    }
+
+    private static final class Subscriber {
+        final Session session;
+        final BookFeed feed;
+        final long queryId;
+        final Cursor requiredCursor;
+        final long intervalNanos;
+        long dueNanos;
+        long sentVersion;
+
+        Subscriber(Session session, BookFeed feed, BookQueryDecoder query, long nowNanos) {
+            this.session = session;
+            this.feed = feed;
+            queryId = query.queryId();
+            requiredCursor = Cursor.of(query::cursor);
+            intervalNanos = TimeUnit.MILLISECONDS.toNanos(query.updateIntervalMillis());
+            dueNanos = nowNanos;
+        }
+    }
+
+    private final class BookFeed implements PendingQuery.Receiver {
+        private static final int BODY_OFFSET = Protocol.LENGTH_PREFIX_BYTES + MessageHeaderDecoder.ENCODED_LENGTH;
+
+        /** The halt flag and the levels. The cursor before them changes with every other instrument of the shard. */
+        private static final int CONTENT_OFFSET = BODY_OFFSET + BookDecoder.haltedEncodingOffset();
+
+        final BookKey key;
+        final Set<Subscriber> subscribers = new LinkedHashSet<>();
+        byte[] bookFrame = new byte[CONTENT_OFFSET];
+        long version;
+        boolean refreshing;
+        long nextRefreshNanos;
+
+        BookFeed(BookKey key) {
+            this.key = key;
+        }
+
+        void startRefresh() {
+            refreshing = true;
+            FrameWriter frame = new FrameWriter();
+            frame.endFrame(frame.beginFrame(new BookQueryEncoder())
+                    .instrumentId(key.instrument().id())
+                    .depth(key.depth()));
+            router.submitQuery(
+                    new PendingQuery(key.instrument().shard(), frame, ReportWriter.ALL_ACCOUNTS, new Cursor()), this);
+        }
+
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public boolean isClosed() {
+            return subscribers.isEmpty();
+        }
+
+        @Override
+        public void onFailure(Rejection rejection) {
+            refreshing = false;
+        }
+
+        @Override
+        public void onResult(DirectBuffer frames, boolean last) {
+            byte[] previous = bookFrame;
+            bookFrame = new byte[frames.capacity()];
+            frames.getBytes(0, bookFrame);
+            if (!Arrays.equals(
+                    previous, CONTENT_OFFSET, previous.length, bookFrame, CONTENT_OFFSET, bookFrame.length)) {
+                version++;
+            }
+            BookDecoder book =
+                    new BookDecoder().wrap(frames, BODY_OFFSET, BookDecoder.BLOCK_LENGTH, BookDecoder.SCHEMA_VERSION);
+            Cursor bookCursor = Cursor.of(book::cursor);
+            long nowNanos = context.getNowNanos();
+            refreshing = false;
+            nextRefreshNanos = Loop.NO_DEADLINE;
+            for (Subscriber subscriber : List.copyOf(subscribers)) {
+                if (nowNanos >= subscriber.dueNanos) {
+                    updateSubscriber(subscriber, bookCursor, nowNanos);
+                }
+                nextRefreshNanos = Math.min(nextRefreshNanos, subscriber.dueNanos);
+            }
+        }
+
+        private void updateSubscriber(Subscriber subscriber, Cursor bookCursor, long nowNanos) {
+            ShardProgress progress = channels.get(key.instrument().shard()).getProgress();
+            Rejection failure = progress.checkWait(subscriber.requiredCursor, nowNanos - subscriber.dueNanos);
+            if (failure != null) {
+                subscriber.session.rejectQuery(subscriber.queryId, failure);
+                removeSubscription(subscriber.session, subscriber.queryId);
+            } else if (bookCursor.covers(subscriber.requiredCursor)) {
+                subscriber.dueNanos = nowNanos + subscriber.intervalNanos;
+                if (subscriber.sentVersion != version && subscriber.session.isWritable()) {
+                    subscriber.sentVersion = version;
+                    UnsafeBuffer frame = new UnsafeBuffer(bookFrame);
+                    new BookEncoder().wrap(frame, BODY_OFFSET).queryId(subscriber.queryId);
+                    subscriber.session.getOutput().appendFrames(frame, 0, bookFrame.length);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.feed.codec.CommandEncoder;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of a gateway loop for one shard. Each is <em>held</em> until its stream has started and this site has
+ * reached its cursor, then <em>unsent</em> until there is a leader and room in the window, then <em>in flight</em> until
+ * the leader has applied it. Logged answers do not pass through here: they reach the session in its report stream.
+ */
+final class CommandQueue {
+
+    static final Rejection UNAVAILABLE = new Rejection(Reason.UNAVAILABLE, "the shard's leader did not answer in time");
+
+    /** Limits what a loop can put into a leader's input queue, where an overflow would end the subscription. */
+    private static final int WINDOW_SIZE = 4096;
+
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final Map<Reason, Rejection> SHARD_REJECTIONS = new EnumMap<>(Reason.class);
+
+    static {
+        for (Reason reason : Reason.values()) {
+            SHARD_REJECTIONS.put(reason, new Rejection(reason, describeShardRefusal(reason)));
+        }
+    }
+
+    /** Repeats an answer that the session's stream will not deliver, because it has already passed it. */
+    @FunctionalInterface
+    interface DuplicateListener {
+        void onDuplicate(int shardId, PendingCommand command, long firstPosition);
+    }
+
+    private final ArrayDeque<PendingCommand> held = new ArrayDeque<>();
+    private final ArrayDeque<PendingCommand> unsent = new ArrayDeque<>();
+    /** A ring indexed by command number. A command that was refused ahead of earlier ones leaves a null. */
+    private final @Nullable PendingCommand[] inFlight;
+
+    private final CommandEncoder encoder = new CommandEncoder();
+    private final GatewayContext context;
+    private final int shardId;
+    private final CommandPool pool;
+    private final ShardProgress progress;
+    private final AdmissionControl admission;
+    private long firstNumber = 1;
+    private long nextNumber = 1;
+    private long nextExpiryNanos;
+
+    CommandQueue(GatewayContext context, int shardId, ShardProgress progress) {
+        this.context = context;
+        this.shardId = shardId;
+        this.progress = progress;
+        pool = context.getCommandPool();
+        admission = new AdmissionControl(context, pool);
+        inFlight = new PendingCommand[Integer.highestOneBit(context.scaleSize(WINDOW_SIZE, 32))];
+    }
+
+    boolean isEmpty() {
+        return getSize() == 0;
+    }
+
+    boolean admitsOrder(long nowNanos) {
+        PendingCommand oldest = findInFlight(firstNumber);
+        return admission.admitsOrder(getSize(), oldest == null ? nowNanos : oldest.arrivalNanos, nowNanos);
+    }
+
+    /** Takes ownership of {@code command}, and returns false if it is held. */
+    boolean addCommand(PendingCommand command) {
+        ReportStream stream = command.getSession().getStream(shardId);
+        if (progress.isLost(command.requiredCursor)) {
+            context.rejectCommand(command, ShardProgress.HISTORY_LOST);
+        } else if (stream.state != ReportStream.State.STARTING
+                && progress.getCursor().covers(command.requiredCursor)) {
+            command.streamPosition = stream.delivered.get(context.getNode().getSite());
+            unsent.add(command);
+        } else {
+            held.add(command);
+            return false;
+        }
+        return true;
+    }
+
+    /** Moves unsent commands into {@code batch}, as far as the window allows. */
+    void writeCommands(BatchWriter batch) {
+        while (!unsent.isEmpty() && nextNumber - firstNumber < inFlight.length) {
+            PendingCommand command = unsent.remove();
+            if (isAbandoned(command)) {
+                pool.releaseCommand(command);
+                continue;
+            }
+            batch.endMessage(batch.beginMessage(encoder)
+                    .commandNumber(nextNumber)
+                    .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
+                    .accountId(command.getSession().getReportAccountId())
+                    .requestId(command.requestId)
+                    .putCommand(command.bytes, 0, command.length));
+            command.transmitted = true;
+            inFlight[getSlot(nextNumber++)] = command;
+        }
+    }
+
+    /** Returns the commands in flight to the head of the queue, in their original order. */
+    void requeueInFlight() {
+        for (long number = nextNumber - 1; number >= firstNumber; number--) {
+            PendingCommand command = takeInFlight(number);
+            if (command != null) {
+                unsent.addFirst(command);
+            }
+        }
+        firstNumber = nextNumber;
+    }
+
+    void onRefused(long commandNumber, Reason reason) {
+        PendingCommand command = takeInFlight(commandNumber);
+        if (command != null) {
+            context.rejectCommand(command, Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));
+        }
+    }
+
+    void onDuplicate(long commandNumber, long firstPosition, DuplicateListener listener) {
+        PendingCommand command = findInFlight(commandNumber);
+        if (command != null && command.massCancel == null && firstPosition <= command.streamPosition) {
+            listener.onDuplicate(shardId, command, firstPosition);
+        }
+    }
+
+    void onCancelDeferred(long commandNumber, long targetRequestId) {
+        PendingCommand command = findInFlight(commandNumber);
+        if (command != null && command.massCancel == null) {
+            Session session = command.getSession();
+            new ReportWriter(shardId, false)
+                    .writeDeferredCancel(
+                            session.getOutput(),
+                            context.getNode().getSite(),
+                            session.getReportAccountId(),
+                            command.instrumentId,
+                            command.requestId,
+                            targetRequestId);
+        }
+    }
+
+    /** Ends a feed batch, which may also have started streams and advanced the cursor. */
+    void onBatchEnd(long appliedCommandNumber, long nowNanos) {
+        while (firstNumber < nextNumber && (firstNumber <= appliedCommandNumber || findInFlight(firstNumber) == null)) {
+            PendingCommand command = takeInFlight(firstNumber);
+            firstNumber++;
+            if (command != null) {
+                admission.recordCompletion(command.arrivalNanos, nowNanos);
+                completeCommand(command);
+            }
+        }
+        for (int remainingCount = held.size(); remainingCount > 0; remainingCount--) {
+            addCommand(held.remove());
+        }
+    }
+
+    void expireCommands(long nowNanos) {
+        if (nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+            expireFrom(held, nowNanos);
+            expireFrom(unsent, nowNanos);
+        }
+    }
+
+    /** A cancel waits for any length of time, and so does a command whose outcome only a leader can tell. */
+    private void expireFrom(ArrayDeque<PendingCommand> commands, long nowNanos) {
+        for (int remainingCount = commands.size(); remainingCount > 0; remainingCount--) {
+            PendingCommand command = commands.remove();
+            if (command.cancel
+                    || command.transmitted
+                    || nowNanos - command.arrivalNanos < ShardProgress.WAIT_TIMEOUT_NANOS) {
+                commands.add(command);
+            } else {
+                boolean caughtUp = progress.getCursor().covers(command.requiredCursor);
+                context.rejectCommand(command, caughtUp ? UNAVAILABLE : ShardProgress.NOT_CAUGHT_UP);
+            }
+        }
+    }
+
+    /** Without its session, an order must not run long after it was placed, nor a post after cancel-on-disconnect. */
+    private static boolean isAbandoned(PendingCommand command) {
+        Session session = command.getSession();
+        return session.isClosed()
+                && !command.cancel
+                && (command.transmitted || session.getDisconnectTimeoutMillis() > 0);
+    }
+
+    private void completeCommand(PendingCommand command) {
+        PendingCommand.MassCancelProgress massCancel = command.massCancel;
+        if (massCancel != null && --massCancel.remainingShardCount == 0) {
+            FrameWriter output = command.getSession().getOutput();
+            output.endFrame(output.beginFrame(new MassCancelAcceptedEncoder()).requestId(command.requestId));
+        }
+        pool.releaseCommand(command);
+    }
+
+    private int getSize() {
+        return held.size() + unsent.size() + (int) (nextNumber - firstNumber);
+    }
+
+    private int getSlot(long commandNumber) {
+        return (int) commandNumber & (inFlight.length - 1);
+    }
+
+    private @Nullable PendingCommand findInFlight(long commandNumber) {
+        return commandNumber >= firstNumber && commandNumber < nextNumber ? inFlight[getSlot(commandNumber)] : null;
+    }
+
+    private @Nullable PendingCommand takeInFlight(long commandNumber) {
+        PendingCommand command = findInFlight(commandNumber);
+        if (command != null) {
+            inFlight[getSlot(commandNumber)] = null;
+        }
+        return command;
+    }
+
+    private static String describeShardRefusal(Reason reason) {
+        return switch (reason) {
+            case OUTCOME_UNKNOWN -> "requestId is older than the requests that the shard remembers; query its status";
+            case REQUEST_ID_REUSED -> "requestId was already used on this instrument with other arguments";
+            case OVERLOADED -> "the shard is at its capacity and takes only cancels";
+            case DISK_FULL -> "the disk of the shard's leader is nearly full, and it takes only cancels";
+            case CLOCK_UNSYNCHRONIZED -> "the clock of the shard's leader failed its check, and it takes only cancels";
+            case UNAVAILABLE -> "the shard takes only cancels until the other sites have verified its log";
+            case SITE_RETIRED -> "this site has been retired";
+            default -> "the shard refused the request";
+        };
+    }
+}

@@ -1,0 +1,103 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestRejectedEncoder;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** What the parts of one gateway loop share. */
+final class GatewayContext {
+    private final List<Session> sessionsToFlush = new ArrayList<>();
+    /** Bounded by the number of accounts. Entries stay, so that reconnecting does not reset a rate limit. */
+    private final Int2ObjectHashMap<AccountState> accountsById = new Int2ObjectHashMap<>();
+
+    private final Map<Reason, LongAdder> rejectionCounters = new EnumMap<>(Reason.class);
+    private final RequestRejectedEncoder rejectedEncoder = new RequestRejectedEncoder();
+    private final CommandPool commandPool = new CommandPool();
+    private final Set<Session> subscribedSessions = new LinkedHashSet<>();
+    private final NodeContext node;
+    private final LoopContext loop;
+
+    GatewayContext(NodeContext node, LoopContext loop) {
+        this.node = node;
+        this.loop = loop;
+    }
+
+    NodeContext getNode() {
+        return node;
+    }
+
+    CommandPool getCommandPool() {
+        return commandPool;
+    }
+
+    /** Returns the mutable set of sessions that have report streams. */
+    Set<Session> getSubscribedSessions() {
+        return subscribedSessions;
+    }
+
+    long getNowNanos() {
+        return loop.getTimeSource().getMonotonicNanos();
+    }
+
+    /** Returns the start of an id sequence that no earlier process at this address has used. */
+    long generateFirstId() {
+        return loop.getRandom().nextLong();
+    }
+
+    int scaleSize(int productionSize, int minimumSize) {
+        return node.getSettings().scaleSize(productionSize, minimumSize);
+    }
+
+    LongAdder getCounter(String name) {
+        return node.getCounters().getCounter(name);
+    }
+
+    boolean sendMessage(int destination, BatchWriter message) {
+        return loop.getTransport().send(loop.getAddress(), destination, message.getBuffer(), 0, message.getLength());
+    }
+
+    /** Returns the state of an account or, for {@link ReportWriter#ALL_ACCOUNTS}, of the drop copies. */
+    AccountState getAccountState(int accountId) {
+        return accountsById.computeIfAbsent(accountId, _ -> new AccountState());
+    }
+
+    void rejectRequest(Session session, long requestId, Rejection rejection) {
+        LongAdder counter = rejectionCounters.get(rejection.getReason());
+        if (counter == null) {
+            counter = getCounter(
+                    "gateway_rejected_" + rejection.getReason().name().toLowerCase(Locale.ROOT));
+            rejectionCounters.put(rejection.getReason(), counter);
+        }
+        counter.increment();
+        rejection.writeRequestRejected(session.getOutput(), rejectedEncoder, requestId);
+    }
+
+    /** Answers and releases a command. A mass cancel is refused once, however many of its shards refuse it. */
+    void rejectCommand(PendingCommand command, Rejection rejection) {
+        PendingCommand.MassCancelProgress massCancel = command.massCancel;
+        if (massCancel == null || !massCancel.refused) {
+            rejectRequest(command.getSession(), command.requestId, rejection);
+        }
+        if (massCancel != null) {
+            massCancel.refused = true;
+        }
+        commandPool.releaseCommand(command);
+    }
+
+    /** Returns the mutable list of sessions that have output, or have closed, since the last poll. */
+    List<Session> getSessionsToFlush() {
+        return sessionsToFlush;
+    }
+}

@@ -1,0 +1,223 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.control.OperatorRelay;
+import dev.mulberry.node.feed.BatchReader;
+import dev.mulberry.node.feed.codec.FeedBatchDecoder;
+import dev.mulberry.node.feed.codec.QueryResultDecoder;
+import dev.mulberry.node.feed.codec.SubscriptionEndedDecoder;
+import dev.mulberry.node.replica.codec.LeaderAnnouncementDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.protocol.AmendDecoder;
+import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.CancelDecoder;
+import dev.mulberry.protocol.DigestQueryDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.HistoryQueryDecoder;
+import dev.mulberry.protocol.InstrumentQueryDecoder;
+import dev.mulberry.protocol.LogonDecoder;
+import dev.mulberry.protocol.LogoutDecoder;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.OperatorRequestDecoder;
+import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.PostDecoder;
+import dev.mulberry.protocol.QuotaQueryDecoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import dev.mulberry.protocol.ShardLeadersQueryDecoder;
+import dev.mulberry.protocol.SubscribeReportsDecoder;
+import dev.mulberry.protocol.UnsubscribeDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One gateway loop: it owns some of a node's client connections and one {@link ShardChannel} per shard.
+ *
+ * <p>An order passes through {@link RequestHandler} and a {@link CommandQueue} to its shard's leader. Its events return
+ * in the feed, and {@link ReportDispatcher} writes them to the session. Each poll sends at most one message per shard and
+ * makes one write per session. The gateway holds nothing durable: when it fails, clients resume elsewhere by cursor.
+ */
+public final class GatewayLoop implements ClientAcceptor {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayLoop.class);
+
+    /** Bounds the memory that a connection can take before it has authenticated. */
+    private static final int MAX_LOGON_BYTES = 4096;
+
+    private final List<ShardChannel> channels = new ArrayList<>();
+    private final BatchReader reader = new BatchReader();
+    private final FeedBatchDecoder feedBatch = new FeedBatchDecoder();
+    private final LeaderAnnouncementDecoder announcement = new LeaderAnnouncementDecoder();
+    private final GatewayContext context;
+    private final QueryRouter queryRouter;
+    private final BookSubscriptions books;
+    private final SessionRegistry sessions;
+    private final RequestHandler requests;
+    private final QueryHandler queries;
+    private final OperatorRelay operatorRelay;
+
+    public GatewayLoop(NodeContext node, LoopContext loop) {
+        context = new GatewayContext(node, loop);
+        queryRouter = new QueryRouter(context, channels);
+        SessionQueries sessionQueries = new SessionQueries(context, channels, queryRouter);
+        for (int shardId = 0; shardId < node.getTopology().getShardCount(); shardId++) {
+            channels.add(new ShardChannel(context, shardId, sessionQueries));
+        }
+        books = new BookSubscriptions(context, channels, queryRouter);
+        sessions = new SessionRegistry(context, channels, books);
+        requests = new RequestHandler(context, channels);
+        queries = new QueryHandler(context, channels, sessionQueries, books);
+        operatorRelay = new OperatorRelay(node, loop);
+    }
+
+    @Override
+    public ClientConnectionListener acceptConnection(ClientConnection connection) {
+        return new FrameDispatcher(sessions.openSession(connection));
+    }
+
+    @Override
+    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        int schemaId = MessageHeaders.getSchemaId(buffer, offset, length);
+        if (schemaId == operatorRelay.getSchemaId()) {
+            operatorRelay.onMessage(source, destination, buffer, offset, length);
+        } else if (Address.getRole(source) == LoopRole.SHARD && Address.getIndex(source) < channels.size()) {
+            ShardChannel channel = channels.get(Address.getIndex(source));
+            try {
+                if (schemaId == FeedBatchDecoder.SCHEMA_ID) {
+                    onFeedMessage(channel, reader.openBatch(buffer, offset, length));
+                } else if (schemaId == LeaderAnnouncementDecoder.SCHEMA_ID
+                        && reader.openBatch(buffer, offset, length) == LeaderAnnouncementDecoder.TEMPLATE_ID) {
+                    channel.onLeaderAnnounced(
+                            Address.getNodeId(source),
+                            reader.decode(announcement).term());
+                }
+            } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
+                LOG.warn("Malformed message from {}", Address.formatAddress(source), e);
+                channel.resubscribe();
+            }
+        }
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+        channels.forEach(channel -> channel.onPeerDisconnected(nodeId));
+    }
+
+    @Override
+    public long poll() {
+        long nowNanos = context.getNowNanos();
+        long deadlineNanos = Math.min(operatorRelay.poll(), sessions.sweepSessions(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, queryRouter.poll(nowNanos));
+        // Closed sessions give the channels work, and the channels' timeouts give sessions output.
+        sessions.flushSessions();
+        for (int shardId = 0; shardId < channels.size(); shardId++) {
+            deadlineNanos = Math.min(deadlineNanos, channels.get(shardId).poll(nowNanos));
+        }
+        return context.getSessionsToFlush().isEmpty() ? deadlineNanos : nowNanos;
+    }
+
+    private void onFeedMessage(ShardChannel channel, int templateId) {
+        switch (templateId) {
+            case FeedBatchDecoder.TEMPLATE_ID -> channel.onFeedBatch(reader.decode(feedBatch), reader);
+            case SubscriptionEndedDecoder.TEMPLATE_ID ->
+                channel.onSubscriptionEnded(
+                        reader.decode(new SubscriptionEndedDecoder()).subscriptionId());
+            case QueryResultDecoder.TEMPLATE_ID -> queryRouter.onResult(reader.decode(new QueryResultDecoder()));
+            default -> {
+                // A message of a newer schema version.
+            }
+        }
+    }
+
+    /** Splits one connection's input into messages. Nothing but a logon is handled before authentication. */
+    private final class FrameDispatcher implements ClientConnectionListener, FrameReader.Handler {
+        private final FrameReader frameReader = new FrameReader();
+        private final Session session;
+        private final OperatorRequests operatorRequests;
+        private long unauthenticatedBytes;
+
+        FrameDispatcher(Session session) {
+            this.session = session;
+            operatorRequests = new OperatorRequests(session, operatorRelay);
+        }
+
+        @Override
+        public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
+            if (session.isClosed()) {
+                return;
+            }
+            if (session.isAuthenticated()) {
+                session.recordInput(context.getNowNanos());
+                session.refreshAccount();
+            }
+            try {
+                frameReader.read(buffer, offset, length, this);
+            } catch (MalformedFrameException e) {
+                session.logOut(Reason.MALFORMED_MESSAGE, String.valueOf(e.getMessage()));
+            } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+                session.logOut(Reason.MALFORMED_MESSAGE, "a message has an invalid length or value: " + e.getMessage());
+            }
+            if (!session.isAuthenticated()) {
+                unauthenticatedBytes += length;
+                if (unauthenticatedBytes > MAX_LOGON_BYTES) {
+                    session.logOut(Reason.MALFORMED_MESSAGE, "Logon must be at most " + MAX_LOGON_BYTES + " bytes");
+                }
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            session.close();
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            session.closeIfOverflowing();
+            if (session.isClosed()) {
+                return;
+            }
+            if (session.isAuthenticated()) {
+                dispatchFrame(frame);
+            } else if (frame.getTemplateId() == LogonDecoder.TEMPLATE_ID) {
+                sessions.onLogon(session, frame);
+            } else {
+                session.logOut(Reason.PROTOCOL_VIOLATION, "the first message must be Logon");
+            }
+        }
+
+        private void dispatchFrame(Frame frame) {
+            switch (frame.getTemplateId()) {
+                case OrderDecoder.TEMPLATE_ID -> requests.onOrder(session, frame);
+                case AmendDecoder.TEMPLATE_ID -> requests.onAmend(session, frame);
+                case PostDecoder.TEMPLATE_ID -> requests.onPost(session, frame);
+                case CancelDecoder.TEMPLATE_ID -> requests.onCancel(session, frame);
+                case MassCancelDecoder.TEMPLATE_ID -> requests.onMassCancel(session, frame);
+                case HeartbeatDecoder.TEMPLATE_ID -> sessions.onHeartbeat(session, frame);
+                case SubscribeReportsDecoder.TEMPLATE_ID -> sessions.onSubscribeReports(session, frame);
+                case LogoutDecoder.TEMPLATE_ID -> session.close();
+                case LogonDecoder.TEMPLATE_ID -> session.logOut(Reason.PROTOCOL_VIOLATION, "the session is logged on");
+                case ShardLeadersQueryDecoder.TEMPLATE_ID -> queries.onShardLeadersQuery(session, frame);
+                case InstrumentQueryDecoder.TEMPLATE_ID -> queries.onInstrumentQuery(session, frame);
+                case RequestStatusQueryDecoder.TEMPLATE_ID -> queries.onRequestStatusQuery(session, frame);
+                case BookQueryDecoder.TEMPLATE_ID -> queries.onBookQuery(session, frame);
+                case UnsubscribeDecoder.TEMPLATE_ID -> queries.onUnsubscribe(session, frame);
+                case QuotaQueryDecoder.TEMPLATE_ID -> queries.onQuotaQuery(session, frame);
+                case HistoryQueryDecoder.TEMPLATE_ID -> queries.onHistoryQuery(session, frame);
+                case DigestQueryDecoder.TEMPLATE_ID -> queries.onDigestQuery(session, frame);
+                case OperatorRequestDecoder.TEMPLATE_ID -> operatorRequests.onChunk(frame);
+                default -> {
+                    // A message of a newer schema version.
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.Cursor;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A validated request, kept until its shard has applied it so that it can be sent to a new leader. Pooled plain data. */
+final class PendingCommand {
+    private static final int MAX_COMMAND_BYTES = 64;
+
+    /** Counts the shards that have yet to apply one mass cancel. */
+    static final class MassCancelProgress {
+        int remainingShardCount;
+        boolean refused;
+    }
+
+    /** The engine command. */
+    final byte[] bytes = new byte[MAX_COMMAND_BYTES];
+    /** What this site must have committed before the command may run. All zeros for a cancel. */
+    final Cursor requiredCursor = new Cursor();
+
+    int length;
+    long requestId;
+    int instrumentId;
+    boolean cancel;
+
+    @Nullable
+    MassCancelProgress massCancel;
+
+    long arrivalNanos;
+    /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
+    boolean transmitted;
+    /** How far the session's stream had passed in this site's log before the command was first sent. */
+    long streamPosition;
+
+    private @Nullable Session session;
+
+    Session getSession() {
+        return Objects.requireNonNull(session, "the command is in the pool");
+    }
+
+    void setSession(@Nullable Session session) {
+        this.session = session;
+    }
+}

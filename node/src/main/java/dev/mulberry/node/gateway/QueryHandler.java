@@ -1,0 +1,232 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.node.gateway.Rejection.selectFirst;
+
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.DigestQueryDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HistoryQueryDecoder;
+import dev.mulberry.protocol.HistoryView;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentListEncoder;
+import dev.mulberry.protocol.InstrumentQueryDecoder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.QuotaQueryDecoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import dev.mulberry.protocol.ShardLeadersEncoder;
+import dev.mulberry.protocol.ShardLeadersQueryDecoder;
+import dev.mulberry.protocol.UnsubscribeDecoder;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and authorizes queries. It answers from reference data itself, and routes the others to their shards. */
+final class QueryHandler {
+    private static final int INSTRUMENT_PAGE_SIZE = 4096;
+    private static final int MAX_BOOK_DEPTH = 1000;
+
+    private final GatewayContext context;
+    private final List<ShardChannel> channels;
+    private final SessionQueries queries;
+    private final BookSubscriptions books;
+
+    QueryHandler(GatewayContext context, List<ShardChannel> channels, SessionQueries queries, BookSubscriptions books) {
+        this.context = context;
+        this.channels = channels;
+        this.queries = queries;
+        this.books = books;
+    }
+
+    void onShardLeadersQuery(Session session, Frame frame) {
+        long queryId = frame.decode(new ShardLeadersQueryDecoder()).queryId();
+        FrameWriter output = session.getOutput();
+        ShardLeadersEncoder answer =
+                output.beginFrame(new ShardLeadersEncoder()).queryId(queryId);
+        ShardLeadersEncoder.LeadersEncoder leaders = answer.leadersCount(channels.size());
+        for (int shardId = 0; shardId < channels.size(); shardId++) {
+            ShardChannel channel = channels.get(shardId);
+            leaders.next()
+                    .shard((short) shardId)
+                    .nodeId(channel.isEstablished() ? Address.getNodeId(channel.getLeaderAddress()) : 0);
+        }
+        output.endFrame(answer);
+    }
+
+    void onInstrumentQuery(Session session, Frame frame) {
+        InstrumentQueryDecoder query = frame.decode(new InstrumentQueryDecoder());
+        ReferenceData referenceData = context.getNode().getReferenceData();
+        Instrument named = referenceData.findInstrument(query.symbol());
+        if (!referenceData.isLoaded()) {
+            session.rejectQuery(query.queryId(), new Rejection(Reason.UNAVAILABLE, SessionRegistry.NOT_LOADED_DETAIL));
+        } else if (query.symbol().isEmpty()) {
+            List<Instrument> all = referenceData.getInstruments();
+            int firstId = Math.clamp(query.firstInstrumentId(), 0, all.size());
+            int endId = Math.min(all.size(), firstId + INSTRUMENT_PAGE_SIZE);
+            sendInstruments(session, query.queryId(), referenceData, all.subList(firstId, endId));
+        } else if (named != null) {
+            sendInstruments(session, query.queryId(), referenceData, List.of(named));
+        } else {
+            String detail = "no instrument has the symbol '" + query.symbol() + "'";
+            session.rejectQuery(query.queryId(), new Rejection(Reason.UNKNOWN_INSTRUMENT, detail));
+        }
+    }
+
+    void onRequestStatusQuery(Session session, Frame frame) {
+        RequestStatusQueryDecoder query = frame.decode(new RequestStatusQueryDecoder());
+        Rejection rejection = session.isOperator()
+                ? new Rejection(Reason.NOT_PERMITTED, "an operator has no requests; read the history instead")
+                : RequestValidator.checkRequestId("requestId", query.requestId());
+        new Call(session, query, query.queryId(), Cursor.of(query::cursor))
+                .routeByInstrument(query.instrumentId(), rejection);
+    }
+
+    void onQuotaQuery(Session session, Frame frame) {
+        QuotaQueryDecoder query = frame.decode(new QuotaQueryDecoder());
+        new Call(session, query, query.queryId(), Cursor.of(query::cursor))
+                .routeByInstrument(query.instrumentId(), null);
+    }
+
+    void onBookQuery(Session session, Frame frame) {
+        BookQueryDecoder query = frame.decode(new BookQueryDecoder());
+        Rejection rejection = selectFirst(
+                checkArgument("depth", query.depth(), 1, MAX_BOOK_DEPTH),
+                checkArgument("updateIntervalMillis", query.updateIntervalMillis(), 0, Long.MAX_VALUE));
+        Call call = new Call(session, query, query.queryId(), Cursor.of(query::cursor));
+        if (query.updateIntervalMillis() == 0) {
+            call.routeByInstrument(query.instrumentId(), rejection);
+            return;
+        }
+        Instrument instrument = call.resolveInstrument(query.instrumentId());
+        if (instrument != null && call.validateArguments(rejection)) {
+            books.addSubscription(session, instrument, query);
+        }
+    }
+
+    void onUnsubscribe(Session session, Frame frame) {
+        books.removeSubscription(session, frame.decode(new UnsubscribeDecoder()).queryId());
+    }
+
+    void onHistoryQuery(Session session, Frame frame) {
+        HistoryQueryDecoder query = frame.decode(new HistoryQueryDecoder());
+        Cursor after = Cursor.of(query::after);
+        Rejection rejection = RequestValidator.checkCursor(after);
+        rejection = selectFirst(rejection, checkArgument("view", query.viewRaw(), 0, HistoryView.LIVE.value()));
+        rejection = selectFirst(rejection, checkArgument("maxEventCount", query.maxEventCount(), 1, Long.MAX_VALUE));
+        if (query.shard() < channels.size()
+                && channels.get(query.shard()).getProgress().isLost(after)) {
+            rejection = selectFirst(rejection, ShardProgress.HISTORY_LOST);
+        }
+        Call call = new Call(
+                session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(after));
+        if (query.instrumentId() != Protocol.ALL_INSTRUMENTS) {
+            Instrument instrument = call.resolveInstrument(query.instrumentId());
+            if (instrument == null) {
+                return;
+            }
+            rejection = selectFirst(
+                    rejection, checkArgument("shard", query.shard(), instrument.shard(), instrument.shard()));
+        }
+        call.routeToShard(query.shard(), rejection);
+    }
+
+    void onDigestQuery(Session session, Frame frame) {
+        DigestQueryDecoder query = frame.decode(new DigestQueryDecoder());
+        new Call(session, query, query.queryId(), new Cursor())
+                .routeToShard(
+                        query.shard(), checkArgument("throughTimestamp", query.throughTimestamp(), 0, Long.MAX_VALUE));
+    }
+
+    private static void sendInstruments(
+            Session session, long queryId, ReferenceData referenceData, List<Instrument> instruments) {
+        FrameWriter output = session.getOutput();
+        InstrumentListEncoder answer = output.beginFrame(new InstrumentListEncoder())
+                .queryId(queryId)
+                .instrumentCount(referenceData.getInstruments().size());
+        InstrumentListEncoder.InstrumentsEncoder rows = answer.instrumentsCount(instruments.size());
+        for (Instrument instrument : instruments) {
+            rows.next()
+                    .instrumentId(instrument.id())
+                    .shard((short) instrument.shard())
+                    .halted(Protocol.encodeBoolean(referenceData.isHalted(instrument.id())))
+                    .symbol(instrument.symbol());
+        }
+        output.endFrame(answer);
+    }
+
+    private static FrameWriter copyFrame(DirectBuffer message) {
+        UnsafeBuffer lengthPrefix = new UnsafeBuffer(new byte[Protocol.LENGTH_PREFIX_BYTES]);
+        lengthPrefix.putInt(0, message.capacity(), ByteOrder.LITTLE_ENDIAN);
+        FrameWriter copy = new FrameWriter();
+        copy.appendFrames(lengthPrefix, 0, lengthPrefix.capacity());
+        copy.appendFrames(message, 0, message.capacity());
+        return copy;
+    }
+
+    private static @Nullable Rejection checkArgument(String fieldName, long value, long min, long max) {
+        return Rejection.checkRange(Reason.INVALID_ARGUMENT, fieldName, value, min, max);
+    }
+
+    /** The parts that all shard queries have. Each method answers the query itself if it finds it invalid. */
+    private final class Call {
+        private final Session session;
+        private final MessageDecoderFlyweight query;
+        private final long queryId;
+        private final Cursor cursor;
+
+        Call(Session session, MessageDecoderFlyweight query, long queryId, Cursor cursor) {
+            this.session = session;
+            this.query = query;
+            this.queryId = queryId;
+            this.cursor = cursor;
+        }
+
+        @Nullable
+        Instrument resolveInstrument(int instrumentId) {
+            ReferenceData referenceData = context.getNode().getReferenceData();
+            Instrument instrument = referenceData.findInstrument(instrumentId);
+            if (instrument == null) {
+                session.rejectQuery(
+                        queryId,
+                        referenceData.isLoaded()
+                                ? Rejection.ofUnknownInstrument(instrumentId)
+                                : new Rejection(Reason.UNAVAILABLE, SessionRegistry.NOT_LOADED_DETAIL));
+            }
+            return instrument;
+        }
+
+        boolean validateArguments(@Nullable Rejection argumentRejection) {
+            Rejection rejection = selectFirst(argumentRejection, RequestValidator.checkCursor(cursor));
+            if (rejection != null) {
+                session.rejectQuery(queryId, rejection);
+            }
+            return rejection == null;
+        }
+
+        void routeByInstrument(int instrumentId, @Nullable Rejection argumentRejection) {
+            Instrument instrument = resolveInstrument(instrumentId);
+            if (instrument != null) {
+                routeToShard(instrument.shard(), argumentRejection);
+            }
+        }
+
+        void routeToShard(int shardId, @Nullable Rejection argumentRejection) {
+            if (validateArguments(
+                    selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
+                FrameWriter copy = copyFrame(query.buffer());
+                int accountId = session.isOperator()
+                        ? ReportWriter.ALL_ACCOUNTS
+                        : session.getAccount().id();
+                queries.submitQuery(session, queryId, new PendingQuery(shardId, copy, accountId, cursor));
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.QueryRejectedEncoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestRejectedEncoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Why a request or query is refused. Those that overload causes are constants, so refusing allocates nothing. */
+final class Rejection {
+    private final Reason reason;
+    private final byte[] detail;
+
+    Rejection(Reason reason, String detail) {
+        this.reason = reason;
+        this.detail = detail.getBytes(StandardCharsets.UTF_8);
+    }
+
+    static Rejection ofUnknownInstrument(int instrumentId) {
+        return new Rejection(Reason.UNKNOWN_INSTRUMENT, "no instrument has id " + instrumentId);
+    }
+
+    /** Returns a rejection that names the field, unless {@code value} is within the inclusive range. */
+    static @Nullable Rejection checkRange(Reason reason, String fieldName, long value, long min, long max) {
+        if (value >= min && value <= max) {
+            return null;
+        }
+        String range = max == Long.MAX_VALUE ? "at least " + min : min + " to " + max;
+        return new Rejection(reason, fieldName + " must be " + range + ", not " + value);
+    }
+
+    /** Chains checks without allocating. */
+    static @Nullable Rejection selectFirst(@Nullable Rejection first, @Nullable Rejection second) {
+        return first != null ? first : second;
+    }
+
+    Reason getReason() {
+        return reason;
+    }
+
+    void writeRequestRejected(FrameWriter output, RequestRejectedEncoder encoder, long requestId) {
+        output.endFrame(
+                output.beginFrame(encoder).requestId(requestId).reason(reason).putDetail(detail, 0, detail.length));
+    }
+
+    void writeQueryRejected(FrameWriter output, long queryId) {
+        output.endFrame(output.beginFrame(new QueryRejectedEncoder())
+                .queryId(queryId)
+                .reason(reason)
+                .putDetail(detail, 0, Math.min(detail.length, Protocol.MAX_CHUNK_BYTES)));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.codec.ReplayRequestEncoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Groups the streams of one shard that need a replay page, so that one scan of history serves many sessions.
+ *
+ * <p>A page starts at the oldest cursor of its group. Only streams that lag by a similar amount share a page, and groups
+ * take turns, so a session that replays a whole day does not delay those that missed a second.
+ */
+final class ReplayScheduler {
+    private static final int MAX_OUTSTANDING_PAGE_COUNT = 4;
+    private static final int MAX_GROUP_SIZE = 4096;
+
+    /** All streams that lag by fewer events than this belong to one group. */
+    private static final long SHORT_LAG_EVENT_COUNT = 1 << 16;
+
+    private static final int STARTING_GROUP = -1;
+
+    private final ArrayDeque<ReportStream> waitingStreams = new ArrayDeque<>();
+    private final Long2ObjectHashMap<List<ReportStream>> groupsByReplayId = new Long2ObjectHashMap<>();
+    private final Cursor feedCursor;
+    private long nextReplayId;
+
+    ReplayScheduler(Cursor feedCursor) {
+        this.feedCursor = feedCursor;
+    }
+
+    void addStream(ReportStream stream) {
+        waitingStreams.add(stream);
+    }
+
+    /** Releases closed sessions, which would accumulate while the shard has no leader. */
+    void removeClosedStreams() {
+        waitingStreams.removeIf(stream -> stream.session.isClosed());
+    }
+
+    boolean isIdle() {
+        return waitingStreams.isEmpty() && groupsByReplayId.isEmpty();
+    }
+
+    /** Returns the streams that asked for the page. The caller adds those that need another. */
+    List<ReportStream> takeGroup(long replayId) {
+        return Objects.requireNonNullElse(groupsByReplayId.remove(replayId), List.of());
+    }
+
+    void clear() {
+        waitingStreams.clear();
+        groupsByReplayId.clear();
+    }
+
+    void writeRequests(BatchWriter batch) {
+        while (!waitingStreams.isEmpty() && groupsByReplayId.size() < MAX_OUTSTANDING_PAGE_COUNT) {
+            List<ReportStream> group = takeNextGroup();
+            if (group.isEmpty()) {
+                return;
+            }
+            groupsByReplayId.put(nextReplayId, group);
+            writeRequest(batch, nextReplayId++, group);
+        }
+    }
+
+    private List<ReportStream> takeNextGroup() {
+        List<ReportStream> group = new ArrayList<>();
+        for (int remainingCount = waitingStreams.size(); remainingCount > 0; remainingCount--) {
+            ReportStream stream = waitingStreams.remove();
+            if (stream.session.isWritable()
+                    && group.size() < MAX_GROUP_SIZE
+                    && (group.isEmpty() || getGroupKey(stream) == getGroupKey(group.getFirst()))) {
+                group.add(stream);
+            } else if (!stream.session.isClosed()) {
+                waitingStreams.add(stream);
+            }
+        }
+        return group;
+    }
+
+    /** Returns the stream's lag on a logarithmic scale. */
+    private long getGroupKey(ReportStream stream) {
+        long lagEventCount = Math.max(0, feedCursor.countEvents() - stream.delivered.countEvents());
+        return stream.state == ReportStream.State.STARTING
+                ? STARTING_GROUP
+                : Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
+    }
+
+    private void writeRequest(BatchWriter batch, long replayId, List<ReportStream> group) {
+        ReplayRequestEncoder request = batch.beginMessage(new ReplayRequestEncoder())
+                .replayId(replayId)
+                .fromPresent(BatchWriter.encodeFlag(group.getFirst().state == ReportStream.State.STARTING));
+        Cursor after = feedCursor.copy();
+        ReplayRequestEncoder.AccountsEncoder accounts = request.accountsCount(group.size());
+        for (ReportStream stream : group) {
+            after.rewindTo(stream.delivered);
+            accounts.next().accountId(stream.session.getReportAccountId());
+        }
+        after.writeTo(request::putAfter);
+        batch.endMessage(request);
+    }
+}

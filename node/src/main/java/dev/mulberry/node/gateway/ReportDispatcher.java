@@ -1,0 +1,200 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.feed.codec.LiveEventDecoder;
+import dev.mulberry.node.feed.codec.ReplayPageDecoder;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogClosedEncoder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.StreamPositionsEncoder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one shard's live and replayed events into each session's execution reports, without gap or repeat. */
+final class ReportDispatcher {
+    private final UnsafeBuffer eventBytes = new UnsafeBuffer();
+    private final Event event = new Event();
+    private final StreamPositionsEncoder positionsEncoder = new StreamPositionsEncoder();
+    private final GatewayContext context;
+    private final int shardId;
+    private final int site;
+    private final ShardProgress progress;
+    private final ReportWriter reportWriter;
+    private final ReplayScheduler replays;
+    private final Confirmations confirmations;
+    private final AccountState dropCopies;
+
+    ReportDispatcher(GatewayContext context, int shardId, ShardProgress progress) {
+        this.context = context;
+        this.shardId = shardId;
+        this.progress = progress;
+        site = context.getNode().getSite();
+        reportWriter = new ReportWriter(shardId, false);
+        replays = new ReplayScheduler(progress.getCursor());
+        confirmations = new Confirmations(context, shardId);
+        dropCopies = context.getAccountState(ReportWriter.ALL_ACCOUNTS);
+    }
+
+    ReplayScheduler getReplays() {
+        return replays;
+    }
+
+    Confirmations getConfirmations() {
+        return confirmations;
+    }
+
+    /** Starts a stream. {@code unconfirmed} holds the client's newest unconfirmed fill of each origin. */
+    void addStream(ReportStream stream, Cursor unconfirmed) {
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            long deliveredPosition = progress.clampToCutoff(origin, stream.delivered.get(origin));
+            long fillPosition = progress.clampToCutoff(origin, unconfirmed.get(origin));
+            if (fillPosition != unconfirmed.get(origin)) {
+                sendLogClosed(stream, origin, fillPosition);
+            } else if (deliveredPosition != stream.delivered.get(origin)) {
+                sendLogClosed(stream, origin, deliveredPosition);
+            }
+            stream.delivered.set(origin, deliveredPosition);
+            confirmations.addUnorderedFills(stream, origin, fillPosition);
+        }
+        replays.addStream(stream);
+    }
+
+    /** Makes a stream continue from history, at the last event that the feed brought. */
+    void pauseStream(ReportStream stream) {
+        if (stream.state == ReportStream.State.LIVE) {
+            stream.delivered.advanceTo(progress.getCursor());
+            stream.state = ReportStream.State.REPLAYING;
+        }
+        replays.addStream(stream);
+    }
+
+    /** Tells the session how far its stream is complete, so that its next replay starts there. */
+    void sendPositionIfAdvanced(ReportStream stream) {
+        if (stream.state == ReportStream.State.LIVE) {
+            stream.delivered.advanceTo(progress.getCursor());
+        }
+        if (stream.delivered.countEvents() > stream.announcedEventCount) {
+            sendPosition(stream);
+        }
+    }
+
+    void onLiveEvent(LiveEventDecoder item) {
+        int origin = item.origin();
+        long position = item.position();
+        item.wrapEvent(eventBytes);
+        decodeEvent();
+        dispatchEvent(origin, position, null);
+        progress.getCursor().set(origin, position);
+    }
+
+    void onReplayPage(ReplayPageDecoder page) {
+        List<ReportStream> group = replays.takeGroup(page.replayId());
+        Cursor next = Cursor.of(page::next);
+        Reason failure = Reason.get(page.reason());
+        boolean live = page.live() != 0;
+        ReplayPageDecoder.EventsDecoder events = page.events();
+        Set<ReportStream> recipients = events.count() == 0 ? Set.of() : new HashSet<>(group);
+        for (ReplayPageDecoder.EventsDecoder item : events) {
+            item.wrapEvent(eventBytes);
+            decodeEvent();
+            dispatchEvent(item.origin(), item.position(), recipients);
+        }
+        for (ReportStream stream : group) {
+            if (failure == Reason.NONE) {
+                completePage(stream, next, live);
+            } else if (failure == Reason.HISTORY_EXPIRED && !stream.delivered.covers(next)) {
+                stream.session.logOut(
+                        failure, "the reports after the cursor of shard " + shardId + " have been archived");
+            } else {
+                replays.addStream(stream);
+            }
+        }
+    }
+
+    void onLogClosed(ReportStream stream, int origin, long lastPosition) {
+        long position = stream.delivered.get(origin);
+        stream.delivered.set(origin, progress.clampToCutoff(origin, position));
+        if (confirmations.removeLostFills(stream, origin, progress) || stream.delivered.get(origin) != position) {
+            sendLogClosed(stream, origin, lastPosition);
+        }
+    }
+
+    private void completePage(ReportStream stream, Cursor next, boolean live) {
+        stream.delivered.advanceTo(next);
+        if (stream.state == ReportStream.State.STARTING) {
+            sendPosition(stream);
+        }
+        if (live) {
+            stream.state = ReportStream.State.LIVE;
+        } else {
+            replays.addStream(stream);
+        }
+    }
+
+    private void decodeEvent() {
+        if (!EventCodec.decode(eventBytes, 0, eventBytes.capacity(), event)) {
+            throw new IllegalArgumentException("malformed event of " + eventBytes.capacity() + " bytes");
+        }
+    }
+
+    /** @param replayGroup the streams that a replayed event is for, or null for a live event */
+    private void dispatchEvent(int origin, long position, @Nullable Set<ReportStream> replayGroup) {
+        if (event.getAccountId() == Event.NO_ID) {
+            return;
+        }
+        dispatchToAccount(context.getAccountState(event.getAccountId()), origin, position, replayGroup);
+        if (event.getPostingAccountId() != Event.NO_ID) {
+            dispatchToAccount(context.getAccountState(event.getPostingAccountId()), origin, position, replayGroup);
+        }
+        dispatchToAccount(dropCopies, origin, position, replayGroup);
+    }
+
+    private void dispatchToAccount(
+            AccountState account, int origin, long position, @Nullable Set<ReportStream> replayGroup) {
+        List<Session> sessions = account.getSubscribers();
+        for (int i = 0; i < sessions.size(); i++) {
+            Session session = sessions.get(i);
+            ReportStream stream = session.getStream(shardId);
+            boolean recipient =
+                    replayGroup == null ? stream.state == ReportStream.State.LIVE : replayGroup.contains(stream);
+            if (!recipient || position <= stream.delivered.get(origin)) {
+                continue;
+            }
+            if (replayGroup == null && !session.isWritable()) {
+                context.getCounter("gateway_stream_pauses").increment();
+                pauseStream(stream);
+                continue;
+            }
+            stream.delivered.set(origin, position);
+            reportWriter.writeReports(session.getOutput(), session.getReportAccountId(), origin, position, event);
+            if (origin == site && event.getType() == EventType.FILL) {
+                confirmations.addLocalFill(stream, position);
+            }
+        }
+    }
+
+    private void sendPosition(ReportStream stream) {
+        Cursor cursor = stream.delivered;
+        stream.announcedEventCount = cursor.countEvents();
+        FrameWriter output = stream.session.getOutput();
+        StreamPositionsEncoder positions = output.beginFrame(positionsEncoder);
+        positions.cursorsCount(1).next().shard((short) shardId).putCursor(cursor.get(0), cursor.get(1), cursor.get(2));
+        output.endFrame(positions);
+    }
+
+    private void sendLogClosed(ReportStream stream, int origin, long lastPosition) {
+        FrameWriter output = stream.session.getOutput();
+        output.endFrame(output.beginFrame(new LogClosedEncoder())
+                .shard((short) shardId)
+                .origin((short) origin)
+                .lastPosition(lastPosition));
+    }
+}

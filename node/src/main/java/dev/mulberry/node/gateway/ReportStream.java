@@ -1,0 +1,29 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.Cursor;
+
+/** One session's progress through one shard's events. A loop holds one per session and shard, so it is plain data. */
+final class ReportStream {
+    enum State {
+        /** The stream starts at the present, which the leader has yet to name. {@link #delivered} has no meaning. */
+        STARTING,
+        /** The stream waits for replay pages and ignores live events. */
+        REPLAYING,
+        /** The stream has had every event up to the later of {@link #delivered} and the feed's cursor. */
+        LIVE
+    }
+
+    final Session session;
+    /** No report up to this cursor is sent. After a move between sites it may be ahead of this site. */
+    final Cursor delivered = new Cursor();
+
+    State state = State.STARTING;
+    /** The newest position of this site's log that the session was told is confirmed. */
+    long confirmedPosition;
+    /** {@link Cursor#countEvents} of the last cursor that the session was sent. */
+    long announcedEventCount;
+
+    ReportStream(Session session) {
+        this.session = session;
+    }
+}

@@ -1,0 +1,192 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.node.gateway.Rejection.selectFirst;
+
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.node.control.Account;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.protocol.AmendDecoder;
+import dev.mulberry.protocol.CancelDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.PostDecoder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns trading requests into engine commands and routes them. The account in a command always comes from the session,
+ * so a client cannot name another account's posting or order.
+ */
+final class RequestHandler {
+    private static final Rejection NOT_SUBSCRIBED =
+            new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
+    private static final Rejection OPERATOR_REQUEST = new Rejection(Reason.NOT_PERMITTED, "an operator cannot trade");
+    private static final Rejection RATE_LIMIT =
+            new Rejection(Reason.RATE_LIMIT, "the account has exceeded its limit of requests per second");
+
+    private final PostDecoder post = new PostDecoder();
+    private final AmendDecoder amend = new AmendDecoder();
+    private final OrderDecoder order = new OrderDecoder();
+    private final CancelDecoder cancel = new CancelDecoder();
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final CommandWriter commands = new CommandWriter();
+    /** The cursor of the request being handled. */
+    private final Cursor cursor = new Cursor();
+
+    private final GatewayContext context;
+    private final List<ShardChannel> channels;
+    private final LongAdder requestCounter;
+
+    RequestHandler(GatewayContext context, List<ShardChannel> channels) {
+        this.context = context;
+        this.channels = channels;
+        requestCounter = context.getCounter("gateway_requests");
+    }
+
+    void onPost(Session session, Frame frame) {
+        frame.decode(post);
+        cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
+        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
+            int length = commands.writePost(
+                    session.getAccount().id(),
+                    post.requestId(),
+                    post.instrumentId(),
+                    post.side(),
+                    post.price(),
+                    post.quantity(),
+                    post.minQuantity(),
+                    post.suspendAfterSilenceMillis());
+            routeCommand(createCommand(session, post.requestId(), post.instrumentId(), length, false));
+        }
+    }
+
+    void onAmend(Session session, Frame frame) {
+        frame.decode(amend);
+        cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
+        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
+            int length = commands.writeAmend(
+                    session.getAccount().id(),
+                    amend.requestId(),
+                    amend.instrumentId(),
+                    amend.targetRequestId(),
+                    amend.price(),
+                    amend.quantity());
+            routeCommand(createCommand(session, amend.requestId(), amend.instrumentId(), length, false));
+        }
+    }
+
+    void onOrder(Session session, Frame frame) {
+        frame.decode(order);
+        cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
+        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
+            int length = commands.writeOrder(
+                    session.getAccount().id(),
+                    order.requestId(),
+                    order.instrumentId(),
+                    order.side(),
+                    order.timeInForce(),
+                    order.price(),
+                    order.quantity(),
+                    order.minQuantity(),
+                    order.quotaWaitMillis());
+            routeCommand(createCommand(session, order.requestId(), order.instrumentId(), length, false));
+        }
+    }
+
+    void onCancel(Session session, Frame frame) {
+        frame.decode(cancel);
+        cursor.setAll(_ -> LogPosition.START);
+        long targetRequestId = cancel.targetRequestId();
+        if (validateRequest(
+                session, cancel.requestId(), RequestValidator.checkRequestId("targetRequestId", targetRequestId))) {
+            int length = commands.writeCancel(
+                    session.getAccount().id(), cancel.requestId(), cancel.instrumentId(), targetRequestId);
+            routeCommand(createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true));
+        }
+    }
+
+    void onMassCancel(Session session, Frame frame) {
+        long requestId = frame.decode(massCancel).requestId();
+        int instrumentId = massCancel.instrumentId();
+        cursor.setAll(_ -> LogPosition.START);
+        boolean admitted = AdmissionControl.admitsCancel(context.getCommandPool(), session);
+        if (!validateRequest(session, requestId, admitted ? null : AdmissionControl.OVERLOADED)) {
+            return;
+        }
+        int length = commands.writeMassCancel(session.getAccount().id(), requestId, instrumentId);
+        int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
+        PendingCommand.MassCancelProgress progress = new PendingCommand.MassCancelProgress();
+        progress.remainingShardCount = shardCount;
+        for (int shardId = 0; shardId < shardCount; shardId++) {
+            PendingCommand command = createCommand(session, requestId, instrumentId, length, true);
+            command.massCancel = progress;
+            if (instrumentId == Protocol.ALL_INSTRUMENTS) {
+                channels.get(shardId).submitCommand(command);
+            } else {
+                routeCommand(command);
+            }
+        }
+    }
+
+    /** Applies the checks that all requests share, and answers the request if it is invalid. */
+    private boolean validateRequest(Session session, long requestId, @Nullable Rejection argumentRejection) {
+        requestCounter.increment();
+        Rejection rejection = session.isOperator() ? OPERATOR_REQUEST : null;
+        rejection = selectFirst(rejection, session.isSubscribed() ? null : NOT_SUBSCRIBED);
+        rejection = selectFirst(rejection, RequestValidator.checkRequestId("requestId", requestId));
+        rejection = selectFirst(rejection, RequestValidator.checkCursor(cursor));
+        rejection = selectFirst(rejection, argumentRejection);
+        if (rejection != null) {
+            context.rejectRequest(session, requestId, rejection);
+        }
+        return rejection == null;
+    }
+
+    private PendingCommand createCommand(
+            Session session, long requestId, int instrumentId, int length, boolean isCancel) {
+        PendingCommand command = context.getCommandPool().acquireCommand(session, commands.getBuffer(), length);
+        command.requestId = requestId;
+        command.instrumentId = instrumentId;
+        command.cancel = isCancel;
+        command.arrivalNanos = session.getLastReceiveNanos();
+        command.requiredCursor.setAll(cursor.get(0), cursor.get(1), cursor.get(2));
+        return command;
+    }
+
+    private void routeCommand(PendingCommand command) {
+        Instrument instrument = context.getNode().getReferenceData().findInstrument(command.instrumentId);
+        if (instrument == null) {
+            context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
+            return;
+        }
+        ShardChannel channel = channels.get(instrument.shard());
+        Rejection rejection = checkLoad(channel, command);
+        if (rejection == null) {
+            channel.submitCommand(command);
+        } else {
+            context.rejectCommand(command, rejection);
+        }
+    }
+
+    private @Nullable Rejection checkLoad(ShardChannel channel, PendingCommand command) {
+        Session session = command.getSession();
+        if (command.cancel) {
+            return AdmissionControl.admitsCancel(context.getCommandPool(), session)
+                    ? null
+                    : AdmissionControl.OVERLOADED;
+        }
+        Account account = session.getAccount();
+        if (account.maxRequestsPerSecond() != Account.UNLIMITED
+                && !context.getAccountState(account.id())
+                        .tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
+            return RATE_LIMIT;
+        }
+        return channel.admitsOrder(command.arrivalNanos) ? null : AdmissionControl.OVERLOADED;
+    }
+}

@@ -1,0 +1,220 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.control.Account;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogoutEncoder;
+import dev.mulberry.protocol.Reason;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one client connection. Output accumulates during a poll and is written once at its end. Closing takes
+ * effect at the same point, so any code may close a session while it iterates over sessions.
+ */
+final class Session {
+    /** Above this much unsent output, reports and query results stay in history until the client has read more. */
+    private static final int PAUSE_THRESHOLD_BYTES = 1 << 20;
+
+    /** Only answers that cannot wait, such as rejections, can take the output this far. The session is then closed. */
+    private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+    private static final int MAX_IDLE_BUFFER_BYTES = 16 * 1024;
+    private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int MAX_SILENT_INTERVAL_COUNT = 3;
+
+    private final GatewayContext context;
+    private final ClientConnection connection;
+    private final int pauseThresholdBytes;
+    private FrameWriter output = new FrameWriter();
+    /** An upper bound on the connection's unsent bytes, which saves a call per report. */
+    private long unsentBytes;
+
+    private boolean flushScheduled;
+    private boolean recentlyFlushed;
+    private boolean closed;
+    private long silenceTimeoutNanos = LOGON_TIMEOUT_NANOS;
+    private long lastReceiveNanos;
+    private @Nullable Account account;
+    private ReportStream[] streams = new ReportStream[0];
+    private int reportAccountId;
+    private int disconnectTimeoutMillis;
+    private int pendingCommandCount;
+    private long positionsDeadlineNanos = Loop.NO_DEADLINE;
+
+    Session(GatewayContext context, ClientConnection connection) {
+        this.context = context;
+        this.connection = connection;
+        pauseThresholdBytes = context.scaleSize(PAUSE_THRESHOLD_BYTES, 4096);
+        lastReceiveNanos = context.getNowNanos();
+    }
+
+    boolean isAuthenticated() {
+        return account != null;
+    }
+
+    Account getAccount() {
+        return Objects.requireNonNull(account, "the session is not authenticated");
+    }
+
+    void setAccount(Account account) {
+        this.account = account;
+    }
+
+    boolean isOperator() {
+        return getAccount().role() == AccountRole.OPERATOR;
+    }
+
+    void setHeartbeatInterval(int intervalMillis) {
+        silenceTimeoutNanos = MAX_SILENT_INTERVAL_COUNT * TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    void recordInput(long nowNanos) {
+        lastReceiveNanos = nowNanos;
+    }
+
+    long getLastReceiveNanos() {
+        return lastReceiveNanos;
+    }
+
+    /** Applies changed limits, and closes the session if its secret has been replaced. */
+    void refreshAccount() {
+        Account current =
+                context.getNode().getReferenceData().findAccount(getAccount().id());
+        if (current != null && current.secretHash().equals(getAccount().secretHash())) {
+            account = current;
+        } else {
+            logOut(Reason.AUTHENTICATION_FAILED, "the account's secret has been replaced");
+        }
+    }
+
+    /** Closes a silent session, and releases the buffer of an idle one. */
+    void checkActivity(long nowNanos) {
+        if (nowNanos - lastReceiveNanos > silenceTimeoutNanos) {
+            long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos);
+            String missing = account == null ? "logon" : "message";
+            logOut(Reason.HEARTBEAT_TIMEOUT, "no " + missing + " arrived within " + timeoutMillis + " ms");
+        } else if (!recentlyFlushed && !flushScheduled && output.getBuffer().capacity() > MAX_IDLE_BUFFER_BYTES) {
+            output = new FrameWriter();
+        }
+        recentlyFlushed = false;
+    }
+
+    /** @param newReportAccountId the session's own account, or {@link ReportWriter#ALL_ACCOUNTS} for a drop copy */
+    void createStreams(int shardCount, int newReportAccountId, int newDisconnectTimeoutMillis) {
+        reportAccountId = newReportAccountId;
+        disconnectTimeoutMillis = newDisconnectTimeoutMillis;
+        streams = new ReportStream[shardCount];
+        Arrays.setAll(streams, _ -> new ReportStream(this));
+    }
+
+    boolean isSubscribed() {
+        return streams.length > 0;
+    }
+
+    ReportStream getStream(int shardId) {
+        return streams[shardId];
+    }
+
+    int getReportAccountId() {
+        return reportAccountId;
+    }
+
+    int getDisconnectTimeoutMillis() {
+        return disconnectTimeoutMillis;
+    }
+
+    int getPendingCommandCount() {
+        return pendingCommandCount;
+    }
+
+    void addPendingCommands(int delta) {
+        pendingCommandCount += delta;
+    }
+
+    long getPositionsDeadlineNanos() {
+        return positionsDeadlineNanos;
+    }
+
+    void setPositionsDeadlineNanos(long deadlineNanos) {
+        positionsDeadlineNanos = deadlineNanos;
+    }
+
+    /** Returns the writer for this poll's output. Do not keep it. */
+    FrameWriter getOutput() {
+        scheduleFlush();
+        return output;
+    }
+
+    void rejectQuery(long queryId, Rejection rejection) {
+        rejection.writeQueryRejected(getOutput(), queryId);
+    }
+
+    /** Returns whether the client reads fast enough to be sent more reports or query results. */
+    boolean isWritable() {
+        return !closed && isOutputBelow(pauseThresholdBytes);
+    }
+
+    void closeIfOverflowing() {
+        if (!isOutputBelow(MAX_UNSENT_BYTES)) {
+            logOut(Reason.SLOW_CONSUMER, "the client has not read " + MAX_UNSENT_BYTES + " bytes of answers");
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void logOut(Reason reason, String detail) {
+        if (!closed) {
+            output.endFrame(
+                    output.beginFrame(new LogoutEncoder()).reason(reason).detail(detail));
+            sendOutput();
+            close();
+        }
+    }
+
+    void close() {
+        if (!closed) {
+            scheduleFlush();
+            closed = true;
+        }
+    }
+
+    /** Ends a poll. A closed session is flushed exactly once. */
+    void flush() {
+        if (closed) {
+            connection.close();
+        } else {
+            sendOutput();
+            flushScheduled = false;
+            recentlyFlushed = true;
+        }
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            context.getSessionsToFlush().add(this);
+        }
+    }
+
+    private void sendOutput() {
+        if (output.getLength() > 0) {
+            connection.send(output.getBuffer(), 0, output.getLength());
+            unsentBytes += output.getLength();
+            output.clear();
+        }
+    }
+
+    private boolean isOutputBelow(int limitBytes) {
+        if (unsentBytes + output.getLength() >= limitBytes) {
+            unsentBytes = connection.getUnsentBytes();
+        }
+        return unsentBytes + output.getLength() < limitBytes;
+    }
+}

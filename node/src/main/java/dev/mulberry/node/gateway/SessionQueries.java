@@ -1,0 +1,135 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Runs a few queries of each session at a time, so that no session can flood the leaders or its own output. */
+final class SessionQueries implements CommandQueue.DuplicateListener {
+    private static final int MAX_RUNNING_COUNT = 16;
+    private static final int MAX_QUEUED_COUNT = 16 * 1024;
+    private static final Rejection TOO_MANY_QUERIES =
+            new Rejection(Reason.OVERLOADED, "the session has " + MAX_QUEUED_COUNT + " unanswered queries");
+    private static final Rejection ANSWER_UNAVAILABLE =
+            new Rejection(Reason.OUTCOME_UNKNOWN, "the request has already run, and its answer could not be read");
+
+    private final Map<Session, Backlog> backlogsBySession = new HashMap<>();
+    private final GatewayContext context;
+    private final List<ShardChannel> channels;
+    private final QueryRouter router;
+
+    SessionQueries(GatewayContext context, List<ShardChannel> channels, QueryRouter router) {
+        this.context = context;
+        this.channels = channels;
+        this.router = router;
+    }
+
+    void submitQuery(Session session, long queryId, PendingQuery query) {
+        enqueueCall(new Call(session, query, rejection -> session.rejectQuery(queryId, rejection)));
+    }
+
+    @Override
+    public void onDuplicate(int shardId, PendingCommand command, long firstPosition) {
+        Session session = command.getSession();
+        long requestId = command.requestId;
+        FrameWriter frame = new FrameWriter();
+        frame.endFrame(frame.beginFrame(new RequestStatusQueryEncoder())
+                .instrumentId(command.instrumentId)
+                .requestId(requestId));
+        PendingQuery query =
+                new PendingQuery(shardId, frame, session.getAccount().id(), new Cursor());
+        query.duplicatePosition = firstPosition;
+        context.getCounter("gateway_repeated_answers").increment();
+        enqueueCall(new Call(session, query, _ -> context.rejectRequest(session, requestId, ANSWER_UNAVAILABLE)));
+    }
+
+    private void enqueueCall(Call call) {
+        Backlog backlog = backlogsBySession.computeIfAbsent(call.session, _ -> new Backlog());
+        if (backlog.runningCount < MAX_RUNNING_COUNT) {
+            backlog.runningCount++;
+            router.submitQuery(call.query, call);
+        } else if (backlog.queuedCalls.size() < MAX_QUEUED_COUNT) {
+            backlog.queuedCalls.add(call);
+        } else {
+            call.failureHandler.accept(TOO_MANY_QUERIES);
+        }
+    }
+
+    private void startNextCall(Session session) {
+        Backlog backlog = Objects.requireNonNull(backlogsBySession.get(session));
+        Call next = session.isClosed() ? null : backlog.queuedCalls.poll();
+        if (next != null) {
+            router.submitQuery(next.query, next);
+        } else if (--backlog.runningCount == 0) {
+            backlogsBySession.remove(session);
+        }
+    }
+
+    private static final class Backlog {
+        final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+        int runningCount;
+    }
+
+    private final class Call implements PendingQuery.Receiver {
+        final Session session;
+        final PendingQuery query;
+        final Consumer<Rejection> failureHandler;
+
+        Call(Session session, PendingQuery query, Consumer<Rejection> failureHandler) {
+            this.session = session;
+            this.query = query;
+            this.failureHandler = failureHandler;
+        }
+
+        @Override
+        public boolean isReady() {
+            return session.isWritable();
+        }
+
+        @Override
+        public boolean isClosed() {
+            return session.isClosed();
+        }
+
+        @Override
+        public void onResult(DirectBuffer frames, boolean last) {
+            session.getOutput().appendFrames(frames, 0, frames.capacity());
+            if (query.duplicatePosition != 0 && !session.isClosed()) {
+                new FrameReader().read(frames, 0, frames.capacity(), this::confirmRepeatedFill);
+            }
+            if (last) {
+                startNextCall(session);
+            }
+        }
+
+        @Override
+        public void onFailure(Rejection rejection) {
+            failureHandler.accept(rejection);
+            startNextCall(session);
+        }
+
+        private void confirmRepeatedFill(Frame frame) {
+            if (frame.getTemplateId() != ExecutionReportDecoder.TEMPLATE_ID) {
+                return;
+            }
+            ExecutionReportDecoder report = frame.decode(new ExecutionReportDecoder());
+            if (report.reportType() == ReportType.FILL) {
+                Confirmations confirmations =
+                        channels.get(query.shardId).getReports().getConfirmations();
+                confirmations.addUnorderedFills(session.getStream(query.shardId), report.origin(), report.position());
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.control.Account;
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LogonAcceptedEncoder;
+import dev.mulberry.protocol.LogonDecoder;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.SubscribeReportsDecoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
+final class SessionRegistry {
+    static final String NOT_LOADED_DETAIL = "this node is still loading the accounts and instruments";
+
+    private static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 600_000;
+
+    /** Each subscription multiplies the cost of the account's reports. */
+    private static final int MAX_SUBSCRIBERS_PER_ACCOUNT = 64;
+
+    /** Every session's timers are checked once in this period, a slice at a time. */
+    private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int SWEEP_SLICE_SIZE = 256;
+    private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final ArrayDeque<Session> sweepOrder = new ArrayDeque<>();
+    private final GatewayContext context;
+    private final List<ShardChannel> channels;
+    private final BookSubscriptions books;
+    private long nextSweepNanos;
+    private long subscriptionCount;
+
+    SessionRegistry(GatewayContext context, List<ShardChannel> channels, BookSubscriptions books) {
+        this.context = context;
+        this.channels = channels;
+        this.books = books;
+    }
+
+    Session openSession(ClientConnection connection) {
+        context.getCounter("gateway_connections_opened").increment();
+        sweepOrder.add(new Session(context, connection));
+        return sweepOrder.getLast();
+    }
+
+    void onLogon(Session session, Frame frame) {
+        LogonDecoder logon = frame.decode(new LogonDecoder());
+        ReferenceData referenceData = context.getNode().getReferenceData();
+        Account account = referenceData.findAccount(logon.account());
+        int intervalMillis = logon.heartbeatIntervalMillis();
+        if (logon.protocolVersion() != Protocol.VERSION) {
+            session.logOut(
+                    Reason.UNSUPPORTED_VERSION,
+                    "protocolVersion must be " + Protocol.VERSION + ", not " + logon.protocolVersion());
+        } else if (intervalMillis < 1 || intervalMillis > MAX_HEARTBEAT_INTERVAL_MILLIS) {
+            session.logOut(
+                    Reason.INVALID_ARGUMENT,
+                    "heartbeatIntervalMillis must be 1 to " + MAX_HEARTBEAT_INTERVAL_MILLIS + ", not "
+                            + intervalMillis);
+        } else if (account == null && !referenceData.isLoaded()) {
+            session.logOut(Reason.UNAVAILABLE, NOT_LOADED_DETAIL);
+        } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
+            context.getCounter("gateway_authentication_failures").increment();
+            session.logOut(Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
+        } else {
+            acceptLogon(session, account, intervalMillis);
+        }
+    }
+
+    void onHeartbeat(Session session, Frame frame) {
+        long sequence = frame.decode(new HeartbeatDecoder()).sequence();
+        FrameWriter output = session.getOutput();
+        output.endFrame(output.beginFrame(new HeartbeatEncoder()).sequence(sequence));
+    }
+
+    void onSubscribeReports(Session session, Frame frame) {
+        SubscribeReportsDecoder request = frame.decode(new SubscribeReportsDecoder());
+        boolean dropCopy = request.dropCopy() == BooleanType.TRUE;
+        int accountId =
+                dropCopy ? ReportWriter.ALL_ACCOUNTS : session.getAccount().id();
+        int disconnectTimeoutMillis = request.cancelOnDisconnectMillis();
+        if (session.isSubscribed()) {
+            session.logOut(Reason.PROTOCOL_VIOLATION, "SubscribeReports may be sent once per connection");
+        } else if (session.isOperator() ? disconnectTimeoutMillis != 0 : dropCopy) {
+            session.logOut(Reason.NOT_PERMITTED, "dropCopy is for operators, and cancelOnDisconnectMillis for others");
+        } else if (disconnectTimeoutMillis < 0) {
+            session.logOut(Reason.INVALID_ARGUMENT, "cancelOnDisconnectMillis must not be negative");
+        } else if (context.getAccountState(accountId).getSubscribers().size() >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
+            session.logOut(
+                    Reason.OVERLOADED, "the account already has " + MAX_SUBSCRIBERS_PER_ACCOUNT + " sessions here");
+        } else {
+            startStreams(session, accountId, request);
+        }
+    }
+
+    /** Checks the timers of a slice of the sessions, and returns when the next slice is due. */
+    long sweepSessions(long nowNanos) {
+        if (nowNanos >= nextSweepNanos) {
+            for (int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
+                    remainingCount > 0;
+                    remainingCount--) {
+                Session session = sweepOrder.remove();
+                if (!session.isClosed()) {
+                    checkSession(session, nowNanos);
+                    sweepOrder.add(session);
+                }
+            }
+            nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS / (1 + sweepOrder.size() / SWEEP_SLICE_SIZE);
+        }
+        return sweepOrder.isEmpty() ? Loop.NO_DEADLINE : nextSweepNanos;
+    }
+
+    void flushSessions() {
+        List<Session> sessions = context.getSessionsToFlush();
+        for (int i = 0; i < sessions.size(); i++) {
+            Session session = sessions.get(i);
+            session.flush();
+            if (session.isClosed()) {
+                removeSession(session);
+            }
+        }
+        sessions.clear();
+    }
+
+    private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis) {
+        session.setAccount(account);
+        session.setHeartbeatInterval(heartbeatIntervalMillis);
+        session.recordInput(context.getNowNanos());
+        Topology topology = context.getNode().getTopology();
+        FrameWriter output = session.getOutput();
+        output.endFrame(output.beginFrame(new LogonAcceptedEncoder())
+                .protocolVersion(Protocol.VERSION)
+                .accountId(account.id())
+                .role(account.role())
+                .nodeId(context.getNode().getNodeId())
+                .siteCount((short) topology.getSiteCount())
+                .shardCount((short) topology.getShardCount()));
+    }
+
+    private void startStreams(Session session, int accountId, SubscribeReportsDecoder request) {
+        Map<Integer, Cursor> cursorsByShard = new HashMap<>();
+        for (SubscribeReportsDecoder.CursorsDecoder entry : request.cursors()) {
+            Cursor cursor = Cursor.of(entry::cursor);
+            checkEntry(entry.shard(), 0, cursor.hasNegativePosition());
+            cursorsByShard.put((int) entry.shard(), cursor);
+        }
+        Cursor[] unconfirmedByShard = new Cursor[channels.size()];
+        Arrays.setAll(unconfirmedByShard, _ -> new Cursor());
+        for (SubscribeReportsDecoder.UnconfirmedDecoder entry : request.unconfirmed()) {
+            checkEntry(entry.shard(), entry.origin(), entry.position() < 0);
+            unconfirmedByShard[entry.shard()].set(entry.origin(), entry.position());
+        }
+        session.createStreams(channels.size(), accountId, request.cancelOnDisconnectMillis());
+        context.getSubscribedSessions().add(session);
+        context.getAccountState(accountId).getSubscribers().add(session);
+        cursorsByShard.forEach((shardId, cursor) -> {
+            session.getStream(shardId).delivered.advanceTo(cursor);
+            session.getStream(shardId).state = ReportStream.State.REPLAYING;
+        });
+        for (int shardId = 0; shardId < channels.size(); shardId++) {
+            channels.get(shardId).addSession(session, unconfirmedByShard[shardId]);
+        }
+        // Sessions that log on together must not all be sent their positions in the same sweep.
+        long staggerNanos = ++subscriptionCount * SWEEP_PERIOD_NANOS % POSITIONS_INTERVAL_NANOS;
+        session.setPositionsDeadlineNanos(context.getNowNanos() + staggerNanos);
+    }
+
+    private void checkEntry(int shardId, int origin, boolean hasNegativePosition) {
+        if (shardId >= channels.size() || origin >= Protocol.MAX_SITE_COUNT || hasNegativePosition) {
+            throw new MalformedFrameException("SubscribeReports has an invalid entry: shard=" + shardId + " origin="
+                    + origin + " hasNegativePosition=" + hasNegativePosition);
+        }
+    }
+
+    private void checkSession(Session session, long nowNanos) {
+        session.checkActivity(nowNanos);
+        if (!session.isAuthenticated()) {
+            return;
+        }
+        session.refreshAccount();
+        if (nowNanos >= session.getPositionsDeadlineNanos()) {
+            session.setPositionsDeadlineNanos(nowNanos + POSITIONS_INTERVAL_NANOS);
+            for (int shardId = 0; shardId < channels.size(); shardId++) {
+                channels.get(shardId).getReports().sendPositionIfAdvanced(session.getStream(shardId));
+            }
+        }
+    }
+
+    private void removeSession(Session session) {
+        context.getCounter("gateway_connections_closed").increment();
+        books.removeSession(session);
+        if (context.getSubscribedSessions().remove(session)) {
+            context.getAccountState(session.getReportAccountId())
+                    .getSubscribers()
+                    .remove(session);
+            channels.forEach(channel -> channel.removeSession(session));
+        }
+    }
+}

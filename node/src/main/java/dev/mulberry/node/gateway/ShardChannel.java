@@ -1,0 +1,265 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.BatchReader;
+import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.feed.FeedService;
+import dev.mulberry.node.feed.codec.CancelDeferredDecoder;
+import dev.mulberry.node.feed.codec.ClosedLogDecoder;
+import dev.mulberry.node.feed.codec.CommandDuplicateDecoder;
+import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
+import dev.mulberry.node.feed.codec.FeedBatchDecoder;
+import dev.mulberry.node.feed.codec.LiveEventDecoder;
+import dev.mulberry.node.feed.codec.PresenceEncoder;
+import dev.mulberry.node.feed.codec.RemoveAccountEncoder;
+import dev.mulberry.node.feed.codec.ReplayPageDecoder;
+import dev.mulberry.node.feed.codec.RequestBatchEncoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Reason;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A gateway loop's subscription to the leader of one shard.
+ *
+ * <p>A lost or reordered message, a reset connection and a leader change are all handled alike: the channel opens a new
+ * subscription, replays every stream from the last event that it saw, and resends the commands that were in flight. It
+ * needs no retransmission, because the next batch in either direction exposes a gap, and probes make sure there is one.
+ */
+final class ShardChannel {
+    /** The interval of probes and retries while anything waits for the leader. */
+    static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** After this long without an answer, new orders wait at the gateway, where they can still be refused. */
+    private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final BatchWriter batch = new BatchWriter();
+    private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
+    private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
+    private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
+    private final ShardProgress progress = new ShardProgress();
+    private final GatewayContext context;
+    private final int shardId;
+    private final CommandQueue commands;
+    private final CommandQueue.DuplicateListener duplicateListener;
+    private final ReportDispatcher reports;
+    private int leaderNodeId = NodeId.NONE;
+    private long term = -1;
+    private long subscriptionId;
+    private long sentSequence;
+    private long receivedSequence;
+    private boolean probeRequested;
+    private long lastSendNanos;
+    private long answerDeadlineNanos = Loop.NO_DEADLINE;
+    private long pollDeadlineNanos;
+
+    ShardChannel(GatewayContext context, int shardId, CommandQueue.DuplicateListener duplicateListener) {
+        this.duplicateListener = duplicateListener;
+        this.context = context;
+        this.shardId = shardId;
+        commands = new CommandQueue(context, shardId, progress);
+        reports = new ReportDispatcher(context, shardId, progress);
+        subscriptionId = context.generateFirstId();
+        clearBatch();
+    }
+
+    ShardProgress getProgress() {
+        return progress;
+    }
+
+    ReportDispatcher getReports() {
+        return reports;
+    }
+
+    /** Returns whether the leader has answered in the current subscription. */
+    boolean isEstablished() {
+        return receivedSequence > 0;
+    }
+
+    int getLeaderAddress() {
+        return Address.ofShard(leaderNodeId, shardId);
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    boolean admitsOrder(long nowNanos) {
+        return commands.admitsOrder(nowNanos);
+    }
+
+    void submitCommand(PendingCommand command) {
+        probeRequested |= !commands.addCommand(command);
+        pollDeadlineNanos = 0;
+    }
+
+    /** Asks the leader for its cursor, which it otherwise sends only with this gateway's events. */
+    void requestProbe() {
+        probeRequested = true;
+        pollDeadlineNanos = 0;
+    }
+
+    void addSession(Session session, Cursor unconfirmed) {
+        reports.addStream(session.getStream(shardId), unconfirmed);
+        writePresence(session);
+        pollDeadlineNanos = 0;
+    }
+
+    /** Ends the stream of a session that its {@link AccountState} no longer lists. */
+    void removeSession(Session session) {
+        reports.getConfirmations().onSessionClosed(session.getStream(shardId));
+        writePresence(session);
+        int accountId = session.getReportAccountId();
+        if (isEstablished()
+                && context.getAccountState(accountId).getSubscribers().isEmpty()) {
+            batch.endMessage(batch.beginMessage(new RemoveAccountEncoder()).accountId(accountId));
+        }
+        pollDeadlineNanos = 0;
+    }
+
+    void onLeaderAnnounced(int nodeId, long announcedTerm) {
+        if (announcedTerm > term) {
+            leaderNodeId = nodeId;
+            term = announcedTerm;
+            resubscribe();
+            lastSendNanos = Long.MIN_VALUE;
+        }
+    }
+
+    void onPeerDisconnected(int nodeId) {
+        if (nodeId == leaderNodeId) {
+            resubscribe();
+        }
+    }
+
+    void onSubscriptionEnded(long endedSubscriptionId) {
+        if (endedSubscriptionId == subscriptionId) {
+            resubscribe();
+        }
+    }
+
+    void onFeedBatch(FeedBatchDecoder header, BatchReader reader) {
+        if (header.subscriptionId() != subscriptionId || header.sequence() <= receivedSequence) {
+            return;
+        }
+        if (header.sequence() != receivedSequence + 1) {
+            resubscribe();
+            return;
+        }
+        if (++receivedSequence == 1) {
+            context.getSubscribedSessions().forEach(this::writePresence);
+        }
+        while (reader.nextMessage()) {
+            readItem(reader);
+        }
+        progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
+        reports.getConfirmations().advance(header.confirmedPosition(), progress.getCursor());
+        commands.onBatchEnd(header.appliedCommandNumber(), context.getNowNanos());
+        answerDeadlineNanos = Loop.NO_DEADLINE;
+        pollDeadlineNanos = 0;
+    }
+
+    long poll(long nowNanos) {
+        if (nowNanos < pollDeadlineNanos) {
+            return pollDeadlineNanos;
+        }
+        if (nowNanos >= answerDeadlineNanos) {
+            resubscribe();
+        }
+        commands.expireCommands(nowNanos);
+        if (isEstablished()) {
+            reports.getReplays().writeRequests(batch);
+            commands.writeCommands(batch);
+        }
+        boolean waiting =
+                hasItems() || !commands.isEmpty() || !reports.getReplays().isIdle();
+        long intervalNanos = waiting ? PROBE_INTERVAL_NANOS : FeedService.KEEPALIVE_INTERVAL_NANOS;
+        // All channels share one grid of deadlines, so that their probes share a write per peer.
+        long intervalStartNanos = nowNanos - nowNanos % intervalNanos;
+        if (hasItems() || (probeRequested && isEstablished()) || lastSendNanos < intervalStartNanos) {
+            sendBatch(nowNanos);
+        }
+        pollDeadlineNanos = intervalStartNanos + intervalNanos;
+        return pollDeadlineNanos;
+    }
+
+    /** Ends the subscription. The next one opens at once if this one worked, and otherwise with the next probe. */
+    void resubscribe() {
+        if (isEstablished()) {
+            context.getCounter("gateway_resubscriptions").increment();
+            commands.requeueInFlight();
+            reports.getReplays().clear();
+            context.getSubscribedSessions().forEach(session -> reports.pauseStream(session.getStream(shardId)));
+            lastSendNanos = Long.MIN_VALUE;
+        }
+        subscriptionId++;
+        sentSequence = 0;
+        receivedSequence = 0;
+        answerDeadlineNanos = Loop.NO_DEADLINE;
+        pollDeadlineNanos = 0;
+        clearBatch();
+    }
+
+    private void readItem(BatchReader reader) {
+        switch (reader.getTemplateId()) {
+            case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(eventDecoder));
+            case ReplayPageDecoder.TEMPLATE_ID -> reports.onReplayPage(reader.decode(new ReplayPageDecoder()));
+            case CommandRefusedDecoder.TEMPLATE_ID ->
+                commands.onRefused(reader.decode(refusedDecoder).commandNumber(), Reason.get(refusedDecoder.reason()));
+            case CommandDuplicateDecoder.TEMPLATE_ID -> {
+                CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
+                commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);
+            }
+            case CancelDeferredDecoder.TEMPLATE_ID -> {
+                CancelDeferredDecoder deferred = reader.decode(new CancelDeferredDecoder());
+                commands.onCancelDeferred(deferred.commandNumber(), deferred.targetRequestId());
+            }
+            case ClosedLogDecoder.TEMPLATE_ID -> onLogClosed(reader.decode(new ClosedLogDecoder()));
+            default -> throw new IllegalArgumentException("unknown feed item " + reader.getTemplateId());
+        }
+    }
+
+    private void onLogClosed(ClosedLogDecoder closedLog) {
+        if (progress.addClosedLog(closedLog.origin(), closedLog.lastPosition())) {
+            for (Session session : context.getSubscribedSessions()) {
+                reports.onLogClosed(session.getStream(shardId), closedLog.origin(), closedLog.lastPosition());
+            }
+        }
+    }
+
+    private void writePresence(Session session) {
+        if (isEstablished() && session.getDisconnectTimeoutMillis() > 0) {
+            int accountId = session.getReportAccountId();
+            batch.endMessage(batch.beginMessage(new PresenceEncoder())
+                    .accountId(accountId)
+                    .timeoutMillis(context.getAccountState(accountId).getDisconnectTimeoutMillis()));
+        }
+    }
+
+    /** A batch that the transport refuses stays, and is sent again with later items. */
+    private void sendBatch(long nowNanos) {
+        lastSendNanos = nowNanos;
+        probeRequested = false;
+        if (!isEstablished()) {
+            reports.getReplays().removeClosedStreams();
+        }
+        if (leaderNodeId == NodeId.NONE) {
+            return;
+        }
+        answerDeadlineNanos = Math.min(answerDeadlineNanos, nowNanos + ANSWER_TIMEOUT_NANOS);
+        batchEncoder.subscriptionId(subscriptionId).sequence(sentSequence + 1).term(term);
+        if (context.sendMessage(getLeaderAddress(), batch)) {
+            sentSequence++;
+            clearBatch();
+        }
+    }
+
+    private boolean hasItems() {
+        return batch.getLength() > batchEncoder.limit();
+    }
+
+    private void clearBatch() {
+        batch.endMessage(batch.clear().beginMessage(batchEncoder));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway knows this site to have committed in one shard. Every later leader has at least as much. */
+final class ShardProgress {
+    /** How long a request or query waits for its cursor, and a request for a leader. */
+    static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    static final Rejection NOT_CAUGHT_UP =
+            new Rejection(Reason.NOT_CAUGHT_UP, "this site has not yet received every event up to the cursor");
+    static final Rejection HISTORY_LOST =
+            new Rejection(Reason.HISTORY_LOST, "the cursor is beyond the cut-off of a retired site");
+
+    private record ClosedLog(int origin, long lastPosition) {}
+
+    private final Cursor cursor = new Cursor();
+    private final List<ClosedLog> closedLogs = new ArrayList<>();
+
+    /** Returns the mutable cursor of the feed. */
+    Cursor getCursor() {
+        return cursor;
+    }
+
+    /** Returns whether the log was not yet known to be closed. */
+    boolean addClosedLog(int origin, long lastPosition) {
+        ClosedLog closedLog = new ClosedLog(origin, lastPosition);
+        return !closedLogs.contains(closedLog) && closedLogs.add(closedLog);
+    }
+
+    /** Returns {@code position}, or the cut-off of its incarnation if the event there was lost with its site. */
+    long clampToCutoff(int origin, long position) {
+        for (int i = 0; i < closedLogs.size(); i++) {
+            ClosedLog closedLog = closedLogs.get(i);
+            if (closedLog.origin() == origin
+                    && LogPosition.getIncarnation(closedLog.lastPosition()) == LogPosition.getIncarnation(position)) {
+                return Math.min(position, closedLog.lastPosition());
+            }
+        }
+        return position;
+    }
+
+    /** Returns why a read should stop waiting for {@code clientCursor}, or null. */
+    @Nullable
+    Rejection checkWait(Cursor clientCursor, long waitedNanos) {
+        if (isLost(clientCursor)) {
+            return HISTORY_LOST;
+        }
+        return waitedNanos >= WAIT_TIMEOUT_NANOS && !cursor.covers(clientCursor) ? NOT_CAUGHT_UP : null;
+    }
+
+    boolean isLost(Cursor clientCursor) {
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            if (clampToCutoff(origin, clientCursor.get(origin)) != clientCursor.get(origin)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
