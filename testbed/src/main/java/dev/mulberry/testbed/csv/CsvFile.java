@@ -85,6 +85,8 @@ public final class CsvFile {
                         fewestMissing = missing;
                     }
                 }
+            } catch (CsvParseException e) {
+                // Quoted fields parse only with the right separator, so the header is not in this reading.
             }
         }
         throw new IllegalArgumentException(file + " has no header row with the columns "

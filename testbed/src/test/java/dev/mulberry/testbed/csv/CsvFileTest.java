@@ -1,0 +1,65 @@
+package dev.mulberry.testbed.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvFileTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "lot_size,price\n10,99.875\n",
+                "\uFEFFlot_size,price\r\n10,99.875",
+                "Lot Size;PRICE\n10,0;99,875\n",
+                "price\tnote\tlot-size\n99.875\tx\t10\n",
+                "Prices, as exported\n\nlot_size,price,,\n,,,\n 10 , \"99.875\" ,,\n\n",
+                "sep=|\n\"lot_size\"|\"price\"\n\"10\"|\"99.875\"\n"
+            })
+    void readsSavedVariantsLikeTheCleanFile(String text) throws IOException {
+        assertThat(readRows(text.getBytes(StandardCharsets.UTF_8))).containsExactly("10 at 99.875");
+    }
+
+    @Test
+    void readsUtf16WithAByteOrderMark() throws IOException {
+        assertThat(readRows("lot_size\tprice\n10\t1.5\n".getBytes(StandardCharsets.UTF_16)))
+                .containsExactly("10 at 1.5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lot_size,cost        | 1,2        | missing: price
+            lot_size,price,price | 1,2,3      | more than one column named price
+            lot_size,price       | 1.000,2    | line 2: lot_size '1.000' is not a 64-bit integer
+            lot_size,price       | 1,"99,875" | line 2: price '99,875' is ambiguous
+            lot_size,price       | 1,99,875   | line 2: the row has 3 fields
+            lot_size,price       | 1          | line 2: price is empty
+            """)
+    void namesTheCauseOfAnError(String header, String row, String expectedMessage) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readRows((header + "\n" + row).getBytes(StandardCharsets.UTF_8)))
+                .withMessageContaining(expectedMessage);
+    }
+
+    private List<String> readRows(byte[] content) throws IOException {
+        List<String> rows = new ArrayList<>();
+        CsvFile.readRows(
+                Files.write(directory.resolve("input.csv"), content),
+                List.of("lot_size", "price"),
+                row -> rows.add(row.getLong("lot_size") + " at " + row.getDecimal("price")));
+        return rows;
+    }
+}
