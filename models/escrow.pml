@@ -29,7 +29,7 @@
 #ifndef LOST_SITE
 #define LOST_SITE NONE
 #endif
-#define LOG_CAPACITY (BUDGET + 7)
+#define LOG_CAPACITY (BUDGET + 10)
 #define MAX_MOVE_COUNT 2
 #define TO_RESERVE NONE
 #define TO_NEXT_EPOCH 4

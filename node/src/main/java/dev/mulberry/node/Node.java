@@ -59,6 +59,8 @@ public final class Node {
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
+        controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
+        controlLoop.addProblemSource(siteLinks::listProblems);
         loopsByAddress.put(controlContext.getAddress(), controlLoop);
         for (int index = 0; index < settings.shardLoopCount(); index++) {
             addShardLoop(runtime.getLoopContext(Address.ofShard(nodeId, index)));
