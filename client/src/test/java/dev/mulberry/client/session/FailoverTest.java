@@ -1,0 +1,180 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Book;
+import dev.mulberry.client.session.FakeSite.NodeState;
+import dev.mulberry.protocol.BookEncoder;
+import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.UnsubscribeDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest extends SessionFixture {
+    @Test
+    void resendsInOrderOnTheStandbyWithoutAHandshake() {
+        startSession(OPTIONS);
+        LongStream.rangeClosed(1, 4).forEach(this::sendOrder);
+        site.getActive().sendFill(2, 10);
+
+        killActiveNode();
+
+        assertThat(site.getActive().requestIds).containsExactly(1L, 3L, 4L);
+        assertThat(site.connections).hasSize(2);
+    }
+
+    @Test
+    void replacesTheStandbyAfterAFailover() {
+        startSession(OPTIONS);
+        killActiveNode();
+
+        advanceMillis(21_000);
+
+        assertThat(site.connections)
+                .filteredOn(connection -> !connection.closed)
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesAPausedNodeAtTheFailoverTimeout(boolean standby) {
+        startSession(OPTIONS.withStandbyConnection(standby));
+        site.setActiveNodeState(NodeState.PAUSED);
+        sendOrder(1);
+
+        advanceMillis(210);
+
+        assertThat(site.getActive().requestIds).containsExactly(1L);
+    }
+
+    @Test
+    void anIdleSessionLeavesAPausedNodeAfterAHeartbeat() {
+        startSession(OPTIONS);
+        FakeSite.FakeConnection paused = site.getActive();
+        site.setActiveNodeState(NodeState.PAUSED);
+
+        advanceMillis(5_210);
+
+        assertThat(site.getActive()).isNotSameAs(paused);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSlowShardCausesNoReconnectionOrResend(boolean standby) {
+        startSession(OPTIONS.withStandbyConnection(standby));
+        sendOrder(1);
+
+        advanceMillis(20_000);
+
+        assertThat(site.connections).hasSize(standby ? 2 : 1).noneMatch(connection -> connection.closed);
+        assertThat(site.getActive().requestIds).containsExactly(1L);
+    }
+
+    @Test
+    void aPauseOfTheClientOrTheWholeSiteCausesNoReconnection() {
+        startSession(OPTIONS);
+        sendOrder(1);
+
+        skipMillis(3_000);
+        advanceMillis(10);
+        Arrays.fill(site.nodeStates, NodeState.PAUSED);
+        advanceMillis(3_000);
+        Arrays.fill(site.nodeStates, NodeState.RUNNING);
+        advanceMillis(10);
+
+        assertThat(site.connections).hasSize(2).noneMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void backsOffWhileTheSiteIsDownAndReturnsWithIt() {
+        startSession(OPTIONS);
+        Arrays.fill(site.nodeStates, NodeState.DOWN);
+        advanceMillis(60_000);
+        sendOrder(1);
+        site.nodeStates[2] = NodeState.RUNNING;
+
+        advanceMillis(2_000);
+
+        assertThat(site.getActive().requestIds).containsExactly(1L);
+        assertThat(site.connections).hasSizeLessThan(200);
+    }
+
+    @Test
+    void oneNodeRefusingTheLogonDoesNotEndTheSession() {
+        site.nodeStates[1] = NodeState.REFUSING;
+        startSession(OPTIONS);
+        killActiveNode();
+        advanceMillis(1_000);
+
+        assertThat(site.getActive().nodeIndex).isNotEqualTo(1);
+    }
+
+    @Test
+    void aWrongSecretEndsTheSessionAtOnce() {
+        Arrays.fill(site.nodeStates, NodeState.REFUSING);
+        startSession(OPTIONS);
+
+        assertEvents("closed AUTHENTICATION_FAILED");
+    }
+
+    @Test
+    void theFirstLogonTimesOut() {
+        Arrays.fill(site.nodeStates, NodeState.DOWN);
+        startSession(OPTIONS.withConnectTimeout(Duration.ofSeconds(1)));
+        sendOrder(1);
+        advanceMillis(1_000);
+
+        assertEvents("UNAVAILABLE 1", "closed UNAVAILABLE");
+    }
+
+    @Test
+    void neverResendsToAnAddressOfAnotherSite() {
+        startSession(OPTIONS.withStandbyConnection(false));
+        sendOrder(1);
+        site.site = 1;
+
+        killActiveNode();
+
+        assertEvents("OUTCOME_UNKNOWN 1", "closed INVALID_ARGUMENT");
+        assertThat(site.connections.get(1).requestIds).isEmpty();
+    }
+
+    @Test
+    void leavesANodeThatSendsAnInvalidFrame() {
+        startSession(OPTIONS);
+        FakeSite.FakeConnection faulty = site.getActive();
+
+        faulty.output.appendFrames(new UnsafeBuffer(new byte[12]), 0, 12);
+        advanceMillis(5);
+
+        assertThat(site.getActive()).isNotSameAs(faulty);
+    }
+
+    @Test
+    void renewsABookSubscriptionUntilItIsCancelled() {
+        startSession(OPTIONS);
+        List<Book> books = new ArrayList<>();
+        Query<Void> subscription = Queries.subscribeToBook(BOND, 5, Duration.ofMillis(10), books::add);
+        Consumer<BookEncoder> emptyBook = book -> book.queryId(1).levelsCount(0);
+        core.sendQuery(subscription);
+        killActiveNode();
+
+        site.getActive().sendMessage(new BookEncoder(), emptyBook);
+        advanceMillis(40_000);
+        assertThat(subscription.getResult().cancel(false)).isTrue();
+        site.getActive().sendMessage(new BookEncoder(), emptyBook);
+        advanceMillis(2);
+
+        assertThat(books).hasSize(1);
+        assertThat(site.getActive().templateIds)
+                .containsSubsequence(BookQueryDecoder.TEMPLATE_ID, UnsubscribeDecoder.TEMPLATE_ID);
+    }
+}

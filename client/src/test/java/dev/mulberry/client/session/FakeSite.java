@@ -1,0 +1,207 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.CancelDecoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
+import dev.mulberry.protocol.Frame;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LogonAcceptedEncoder;
+import dev.mulberry.protocol.LogonDecoder;
+import dev.mulberry.protocol.LogoutEncoder;
+import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestRejectedEncoder;
+import dev.mulberry.protocol.StreamPositionsEncoder;
+import dev.mulberry.protocol.SubscribeReportsDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** A scripted site. Its nodes answer logons and heartbeats; a test sends everything else. */
+final class FakeSite implements Connector {
+    enum NodeState {
+        RUNNING,
+        PAUSED,
+        DOWN,
+        REFUSING
+    }
+
+    static final int SHARD = 1;
+
+    final List<FakeConnection> connections = new ArrayList<>();
+    final NodeState[] nodeStates = {NodeState.RUNNING, NodeState.RUNNING, NodeState.RUNNING};
+    int site;
+
+    FakeSite(int site) {
+        this.site = site;
+    }
+
+    @Override
+    public int getNodeCount() {
+        return nodeStates.length;
+    }
+
+    @Override
+    public Connection openConnection(int nodeIndex, Listener listener) {
+        FakeConnection connection = new FakeConnection(nodeIndex, listener);
+        connections.add(connection);
+        return connection;
+    }
+
+    /** Returns the only open connection that has subscribed to reports. */
+    FakeConnection getActive() {
+        List<FakeConnection> active = connections.stream()
+                .filter(connection -> connection.subscribed && !connection.closed)
+                .toList();
+        assertThat(active).hasSize(1);
+        return active.get(0);
+    }
+
+    void setActiveNodeState(NodeState state) {
+        nodeStates[getActive().nodeIndex] = state;
+    }
+
+    void deliverMessages() {
+        List.copyOf(connections).forEach(FakeConnection::deliverMessages);
+    }
+
+    final class FakeConnection implements Connection {
+        final int nodeIndex;
+        final Listener listener;
+        final FrameWriter output = new FrameWriter();
+        final List<Long> requestIds = new ArrayList<>();
+        final List<Integer> templateIds = new ArrayList<>();
+        final List<Long> unconfirmedPositions = new ArrayList<>();
+        Cursor resumeCursor;
+        Cursor lastOrderCursor;
+        boolean subscribed;
+        boolean closed;
+
+        private final FrameWriter input = new FrameWriter();
+        private boolean connected;
+
+        FakeConnection(int nodeIndex, Listener listener) {
+            this.nodeIndex = nodeIndex;
+            this.listener = listener;
+        }
+
+        @Override
+        public void write(DirectBuffer buffer, int offset, int length) {
+            input.appendFrames(buffer, offset, length);
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        <T extends MessageEncoderFlyweight> void sendMessage(T encoder, Consumer<T> fields) {
+            fields.accept(output.beginFrame(encoder));
+            output.endFrame(encoder);
+        }
+
+        /** Sends a final fill from site a, which {@code changes} may turn into any other report. */
+        void sendReport(long requestId, long position, Consumer<ExecutionReportEncoder> changes) {
+            sendMessage(new ExecutionReportEncoder(), report -> {
+                report.shard((short) SHARD)
+                        .position(position)
+                        .timestamp(position)
+                        .requestId(requestId)
+                        .reportType(ReportType.FILL)
+                        .flags()
+                        .terminal(true);
+                changes.accept(report);
+            });
+        }
+
+        void sendFill(long requestId, long position) {
+            sendReport(requestId, position, report -> {});
+        }
+
+        void sendRejection(long requestId, Reason reason) {
+            sendMessage(
+                    new RequestRejectedEncoder(),
+                    rejected -> rejected.requestId(requestId).reason(reason).detail(""));
+        }
+
+        void sendStreamPosition(long position) {
+            sendMessage(
+                    new StreamPositionsEncoder(),
+                    positions -> positions
+                            .cursorsCount(1)
+                            .next()
+                            .shard((short) SHARD)
+                            .putCursor(position, 0, 0));
+        }
+
+        private void deliverMessages() {
+            if (closed || nodeStates[nodeIndex] == NodeState.PAUSED) {
+                return;
+            }
+            if (nodeStates[nodeIndex] == NodeState.DOWN) {
+                listener.onClosed(new MulberryException(Reason.UNAVAILABLE, "connection refused"));
+                return;
+            }
+            if (!connected) {
+                connected = true;
+                listener.onConnected();
+            }
+            new FrameReader().read(input.getBuffer(), 0, input.getLength(), this::handleFrame);
+            input.clear();
+            if (output.getLength() > 0) {
+                listener.onBytes(output.getBuffer(), 0, output.getLength());
+                output.clear();
+            }
+        }
+
+        private void handleFrame(Frame frame) {
+            templateIds.add(frame.getTemplateId());
+            switch (frame.getTemplateId()) {
+                case LogonDecoder.TEMPLATE_ID -> answerLogon();
+                case HeartbeatDecoder.TEMPLATE_ID -> sendMessage(new HeartbeatEncoder(), heartbeat -> {});
+                case SubscribeReportsDecoder.TEMPLATE_ID -> {
+                    SubscribeReportsDecoder subscription = frame.decode(new SubscribeReportsDecoder());
+                    subscribed = true;
+                    subscription.cursors().forEach(row -> resumeCursor = ShardQuery.readCursor(row::cursor));
+                    subscription.unconfirmed().forEach(row -> unconfirmedPositions.add(row.position()));
+                }
+                case OrderDecoder.TEMPLATE_ID -> {
+                    OrderDecoder order = frame.decode(new OrderDecoder());
+                    requestIds.add(order.requestId());
+                    lastOrderCursor = ShardQuery.readCursor(order::cursor);
+                }
+                case CancelDecoder.TEMPLATE_ID ->
+                    requestIds.add(frame.decode(new CancelDecoder()).requestId());
+                case MassCancelDecoder.TEMPLATE_ID ->
+                    requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
+                default -> {}
+            }
+        }
+
+        private void answerLogon() {
+            if (nodeStates[nodeIndex] == NodeState.REFUSING) {
+                sendMessage(
+                        new LogoutEncoder(),
+                        logout -> logout.reason(Reason.AUTHENTICATION_FAILED).detail(""));
+            } else {
+                sendMessage(
+                        new LogonAcceptedEncoder(),
+                        accepted -> accepted.role(AccountRole.TRADER)
+                                .nodeId(site * 256 + nodeIndex + 1)
+                                .siteCount((short) 3)
+                                .shardCount((short) 2));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.protocol.ConfirmationEncoder;
+import dev.mulberry.protocol.LogClosedEncoder;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.ReportType;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReportStreamTest extends SessionFixture {
+    @BeforeEach
+    void logOn() {
+        startSession(OPTIONS);
+        site.getActive().sendStreamPosition(5);
+    }
+
+    @Test
+    void resumesAfterTheLastReportAndDropsRepeats() {
+        site.getActive().sendFill(1, 10);
+        killActiveNode();
+        site.getActive().sendFill(1, 10);
+        site.getActive().sendFill(2, 11);
+
+        assertThat(site.getActive().resumeCursor).isEqualTo(new Cursor(10, 0, 0));
+        assertEvents("FILL 1", "FILL 2");
+    }
+
+    @Test
+    void requestsCarryOnlyWhatTheApplicationHasSeen() {
+        site.getActive().sendFill(1, 10);
+        site.getActive().sendStreamPosition(90);
+        sendOrder(2);
+
+        assertThat(site.getActive().lastOrderCursor).isEqualTo(new Cursor(10, 0, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REQUIRE_SEEN_HISTORY,10", "ACCEPT_OLDER_STATE,0"})
+    void aMoveGivesUpSeenHistoryOnlyByChoice(MovePolicy policy, long expectedPosition) {
+        site.getActive().sendFill(1, 10);
+        advanceMillis(1);
+
+        site = new FakeSite(1);
+        core.moveToSite(site, policy);
+        sendOrder(2);
+
+        assertThat(site.getActive().lastOrderCursor.a()).isEqualTo(expectedPosition);
+        assertThat(site.getActive().resumeCursor.a()).isEqualTo(10);
+    }
+
+    @Test
+    void asksTheNextNodeOnlyForOutstandingConfirmations() {
+        site.getActive().sendFill(1, 10);
+        killActiveNode();
+        assertThat(site.getActive().unconfirmedPositions).containsExactly(10L);
+
+        site.getActive()
+                .sendMessage(
+                        new ConfirmationEncoder(),
+                        confirmation ->
+                                confirmation.shard((short) FakeSite.SHARD).position(12));
+        killActiveNode();
+
+        assertThat(site.getActive().unconfirmedPositions).isEmpty();
+        assertEvents("FILL 1", "confirmed a0-1-12");
+    }
+
+    @Test
+    void aFillFromAnotherSiteIsConfirmedOnArrival() {
+        site.getActive().sendReport(1, 3, report -> report.origin((short) 2));
+
+        assertEvents("FILL 1", "confirmed c0-1-3");
+    }
+
+    @Test
+    void anAnswerFromBeforeTheSessionIsMarkedAsRepeated() {
+        sendOrder(1);
+        site.getActive().sendReport(1, 3, report -> report.flags().duplicate(true));
+        site.getActive().sendReport(1, 3, report -> report.flags().duplicate(true));
+
+        assertEvents("repeated 1");
+    }
+
+    @Test
+    void aRepeatedAnswerThatOvertakesTheStreamIsDeliveredOnce() {
+        sendOrder(1);
+        site.getActive().sendReport(1, 10, report -> report.flags().duplicate(true));
+        site.getActive().sendFill(1, 10);
+
+        assertEvents("FILL 1");
+    }
+
+    @Test
+    void aDropCopyGetsBothSidesOfAFillThatAFailoverSplits() {
+        site.getActive().sendReport(1, 10, report -> report.flags().continued(true));
+        killActiveNode();
+        site.getActive().sendReport(1, 10, report -> report.flags().continued(true));
+        site.getActive().sendFill(2, 10);
+
+        assertThat(site.getActive().resumeCursor.a()).isLessThan(10);
+        assertEvents("FILL 1", "FILL 2");
+    }
+
+    @Test
+    void aCancelAcceptedWithoutATimestampIsReportedOnce() {
+        sendRequest(new Cancel(2, BOND, 1));
+        site.getActive().sendReport(2, 0, report -> report.reportType(ReportType.CANCEL_PENDING));
+        site.getActive().sendReport(2, 0, report -> report.reportType(ReportType.CANCEL_PENDING));
+
+        assertEvents("CANCEL_PENDING 2");
+    }
+
+    @Test
+    void aRetiredSitesCutoffVoidsLaterFillsAndUnblocksTheSession() {
+        site.getActive().sendFill(1, 10);
+        site.getActive()
+                .sendMessage(
+                        new LogClosedEncoder(),
+                        closed -> closed.shard((short) FakeSite.SHARD).lastPosition(8));
+        sendOrder(2);
+        site.getActive().sendFill(2, LogPosition.pack(1, 9));
+
+        assertThat(site.getActive().lastOrderCursor.a()).isEqualTo(8);
+        assertEvents("FILL 1", "confirmed a0-1-8", "lost after a0-1-8", "FILL 2");
+    }
+
+    @Test
+    void aStoredTokenContinuesTheStreamInAnotherProcess() {
+        site.getActive().sendFill(1, 10);
+        advanceMillis(1);
+        String token = core.getResumeToken().toString();
+        core.close();
+
+        startSession(OPTIONS.withResumeToken(ResumeToken.parse(token)));
+
+        assertThat(site.getActive().resumeCursor).isEqualTo(new Cursor(10, 0, 0));
+        assertThat(site.getActive().unconfirmedPositions).containsExactly(10L);
+    }
+
+    @Test
+    void aTruncatedTokenIsRefused() {
+        String token = ResumeToken.BEGINNING.toString();
+
+        new Random(3)
+                .ints(200, 0, token.length() - 3)
+                .forEach(length -> assertThatThrownBy(() -> ResumeToken.parse(token.substring(0, length)))
+                        .isInstanceOf(IllegalArgumentException.class));
+    }
+}
