@@ -29,8 +29,13 @@ abstract class SessionCommand implements Callable<Integer> {
     public final Integer call() throws IOException, InterruptedException {
         ClusterConfiguration cluster = connection.readCluster();
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
-            return runSession(connection.openSession(client, cluster));
+            return runSession(openSession(client, cluster));
         }
+    }
+
+    /** Connects to the site of {@code --site}. A command that must run at a particular site overrides this. */
+    Session openSession(MulberryClient client, ClusterConfiguration cluster) throws IOException {
+        return connection.openSession(client, cluster);
     }
 
     final ConnectionOptions getConnection() {

@@ -135,10 +135,15 @@ public final class ControlLoop implements Loop {
         registerCommand(name, scope, rows -> commitEdit(scope, changes -> edit.apply(rows, changes)));
     }
 
-    /** Returns a future for the results of the nodes that answer, by node id. */
     CompletableFuture<SortedMap<Integer, String>> callAllNodes(Duration timeout, String command, String... arguments) {
+        return callNodes(node.getTopology().getNodeIds(), timeout, command, arguments);
+    }
+
+    /** Runs a {@code NODE} command on each of {@code nodeIds}, and returns a future for the results of those that answer. */
+    public CompletableFuture<SortedMap<Integer, String>> callNodes(
+            List<Integer> nodeIds, Duration timeout, String command, String... arguments) {
         SortedMap<Integer, String> results = new TreeMap<>();
-        CompletableFuture<?>[] calls = node.getTopology().getNodeIds().stream()
+        CompletableFuture<?>[] calls = nodeIds.stream()
                 .map(nodeId ->
                         callNode(nodeId, timeout, command, arguments).thenAccept(json -> results.put(nodeId, json)))
                 .toArray(CompletableFuture<?>[]::new);
