@@ -3,7 +3,9 @@ package dev.mulberry.node;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.gateway.ClientAcceptor;
+import dev.mulberry.node.gateway.GatewayLoop;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
@@ -65,6 +67,9 @@ public final class Node {
         for (int index = 0; index < settings.shardLoopCount(); index++) {
             addShardLoop(runtime.getLoopContext(Address.ofShard(nodeId, index)));
         }
+        for (int index = 0; index < settings.gatewayLoopCount(); index++) {
+            addGatewayLoop(runtime.getLoopContext(Address.ofGateway(nodeId, index)));
+        }
         writeAheadLog = storage.openLog(settings.logBytes());
     }
 
@@ -119,6 +124,12 @@ public final class Node {
                 loop.getAddress(), new ShardLoop(context, loop, createReplicaHost(loop), this::createShardServices));
     }
 
+    private void addGatewayLoop(LoopContext loop) {
+        GatewayLoop gatewayLoop = new GatewayLoop(context, loop);
+        gatewayLoops.add(gatewayLoop);
+        loopsByAddress.put(loop.getAddress(), gatewayLoop);
+    }
+
     private ReplicaHost createReplicaHost(LoopContext loop) {
         return new ReplicaHost(context, loop, storage, statuses);
     }
@@ -126,6 +137,7 @@ public final class Node {
     private List<ShardService> createShardServices(Shard shard) {
         List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
         services.add(controlLoop.createShardService(shard));
+        services.add(new FeedService(shard));
         if (context.getTopology().getSiteCount() > 1) {
             services.add(new ShippingService(shard, siteLinks));
         }
