@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** What a healed cluster must do: converge, trade again at every site, and end with no posting or request left over. */
+/** What a healed cluster must do: converge, cancel everything with no state left over, and trade at every site. */
 final class FinalVerification {
-    /** Better than any price in the book, so that the probe order meets the probe posting. */
+
     private static final long PROBE_PRICE = 1;
 
     private final Simulation simulation;
@@ -32,9 +32,10 @@ final class FinalVerification {
     void verifyCluster() {
         simulation.runUntilNone(checker::findDifference);
         checker.checkStates(simulation.getInstruments());
-        verifyProgress();
         simulation.getClients().forEach(client -> client.send(MassCancel::ofAllInstruments));
         simulation.runUntilNone(() -> checker.findDifference().or(checker::findLiveState));
+        verifyProgress();
+        simulation.runUntilNone(checker::findDifference);
         checker.startHistoryCheck();
         simulation.runUntil("every replica's history is read", checker::isHistoryChecked);
         IntStream.range(0, simulation.getCluster().getSettings().shardCount()).forEach(this::verifyDigests);
