@@ -1,0 +1,80 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.control.Arguments;
+import dev.mulberry.node.control.ChangeResult;
+import dev.mulberry.node.control.CommandException;
+import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.node.control.ControlLoop;
+import dev.mulberry.node.control.OperatorCommand;
+import dev.mulberry.node.placement.codec.Action;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.replica.ReplicaStatusTable;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.raft.RaftStatus.WaitReason;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the wait of a node's restarted replicas on an operator's word that its disk is no old copy. The arguments are the
+ * node and whether a loss of data is accepted. It needs no leader, and covers only the replicas that wait right now.
+ */
+final class AttestCommand implements OperatorCommand {
+    static final String NAME = "node.attest";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(AttestCommand.class);
+    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(3);
+
+    private final NodeContext node;
+    private final LoopContext loop;
+    private final ControlLoop control;
+    private final ReplicaStatusTable statuses;
+
+    AttestCommand(NodeContext node, LoopContext loop, ControlLoop control, ReplicaStatusTable statuses) {
+        this.node = node;
+        this.loop = loop;
+        this.control = control;
+        this.statuses = statuses;
+    }
+
+    @Override
+    public CompletableFuture<ChangeResult> execute(List<Arguments> rows) {
+        Arguments arguments = rows.getFirst();
+        int nodeId = arguments.getNodeId(0);
+        if (nodeId != node.getNodeId()) {
+            return control.callNode(nodeId, FORWARD_TIMEOUT, NAME, arguments.getText(0), arguments.getText(1))
+                    .thenApply(json -> ControlJson.decodeValue(json, ChangeResult.class));
+        }
+        String summary = attestDisk(Boolean.parseBoolean(arguments.getText(1)));
+        return CompletableFuture.completedFuture(new ChangeResult(summary, List.of()));
+    }
+
+    private String attestDisk(boolean dataLossAccepted) {
+        int nodeId = node.getNodeId();
+        String name = NodeId.formatName(nodeId);
+        List<ReplicaStatus> waiting = statuses.getStatuses().stream()
+                .filter(status -> status.raft().waitReason() == WaitReason.RECOVERY_ANSWERS
+                        || status.raft().waitReason() == WaitReason.ATTESTATION)
+                .toList();
+        if (waiting.isEmpty()) {
+            return "no replica on " + name + " waits for an attestation";
+        }
+        long lostCount =
+                waiting.stream().filter(status -> status.raft().logLost()).count();
+        if (lostCount > 0 && !dataLossAccepted) {
+            throw new CommandException("the logs of " + lostCount + " replicas on " + name
+                    + " are empty or damaged, so attesting it can lose accepted fills and sell their quantity again;"
+                    + " start the missing nodes, retire the site, or repeat with --accept-data-loss");
+        }
+        LOGGER.warn(
+                "An operator attested the disk for {} replicas, of which {} lost their logs",
+                waiting.size(),
+                lostCount);
+        waiting.forEach(status -> new Step(status.group(), nodeId, Action.ATTEST_DISK, nodeId).sendFrom(loop));
+        return "attested " + waiting.size() + " replicas on " + name;
+    }
+}

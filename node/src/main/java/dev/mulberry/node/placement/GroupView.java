@@ -1,0 +1,27 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.placement.codec.Action;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.raft.Configuration;
+import java.util.List;
+
+/**
+ * One group that has a leader, as the planners see it.
+ *
+ * @param upToDateNodeIds the members that keep up with the leader and hold the whole history
+ * @param load a positive weight; see {@link LoadEstimator}
+ */
+record GroupView(int group, int leaderId, Configuration members, List<Integer> upToDateNodeIds, double load) {
+    /** The control group has almost no load, and moving it would interrupt the planning itself. */
+    boolean isShard() {
+        return group != Topology.CONTROL_GROUP;
+    }
+
+    List<Integer> getUpToDateVoters() {
+        return members.voters().stream().filter(upToDateNodeIds::contains).toList();
+    }
+
+    Step createStep(Action action, int subjectId) {
+        return new Step(group, leaderId, action, subjectId);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.runtime.NodeId;
+import java.util.concurrent.TimeUnit;
+
+/** Estimates one group's load from the rate at which its leader applies entries. */
+final class LoadEstimator {
+    /** Added to every group, so that a quiet site is balanced by count and its noise moves nothing. */
+    static final double IDLE_BYTES_PER_SECOND = 100_000;
+
+    /** A burst, or an instrument that is hot for a few seconds, ends before a move could help. */
+    private static final double SMOOTHING_SECONDS = 20;
+
+    private int previousLeaderId = NodeId.NONE;
+    private long previousAppliedBytes;
+    private long previousNanos;
+    private double bytesPerSecond;
+
+    /** Adds a sample and returns the load. Byte counts are comparable only between samples from one node. */
+    double estimateLoad(int leaderId, long appliedBytes, long nowNanos) {
+        if (leaderId == previousLeaderId && appliedBytes >= previousAppliedBytes) {
+            double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
+            bytesPerSecond = (bytesPerSecond * SMOOTHING_SECONDS + (appliedBytes - previousAppliedBytes))
+                    / (SMOOTHING_SECONDS + seconds);
+        }
+        previousLeaderId = leaderId;
+        previousAppliedBytes = appliedBytes;
+        previousNanos = nowNanos;
+        return IDLE_BYTES_PER_SECOND + bytesPerSecond;
+    }
+}

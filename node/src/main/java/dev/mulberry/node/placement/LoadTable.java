@@ -1,0 +1,76 @@
+package dev.mulberry.node.placement;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The load that replicas, or leaderships, will put on each node once the moves planned so far have finished. */
+final class LoadTable {
+    /** A candidate for moving one group's replica or leadership. */
+    record Move(GroupView group, int sourceId, int targetId) {}
+
+    private record ShardLoop(int nodeId, int index) {}
+
+    private final SiteView site;
+    private final Map<Integer, Double> loadsByNodeId = new HashMap<>();
+    private final Map<ShardLoop, Double> loadsByLoop = new HashMap<>();
+    private double totalLoad;
+
+    LoadTable(SiteView site) {
+        this.site = site;
+    }
+
+    double getLoad(int nodeId) {
+        return loadsByNodeId.getOrDefault(nodeId, 0.0);
+    }
+
+    void addGroup(GroupView group, int nodeId) {
+        addLoad(group, nodeId, group.load());
+    }
+
+    void removeGroup(GroupView group, int nodeId) {
+        addLoad(group, nodeId, -group.load());
+    }
+
+    void recordMove(Move move) {
+        removeGroup(move.group(), move.sourceId());
+        addGroup(move.group(), move.targetId());
+    }
+
+    /**
+     * Picks the move across the widest difference in load, among those that are worthwhile: the difference must exceed the
+     * group's own load by {@code tolerance} times the mean load of a node. Every such move lowers the sum of the squared
+     * loads, so balancing ends, and noise below the tolerance cannot reverse one.
+     *
+     * <p>A hot shard rarely qualifies, and is picked last. It gets room because the other shards leave, starting with those
+     * that share its loop.
+     */
+    Optional<Move> pickMove(Stream<Move> candidates, double tolerance) {
+        long activeNodeCount =
+                site.nodes().stream().filter(node -> !node.needsEvacuation()).count();
+        double margin = tolerance * totalLoad / Math.max(1, activeNodeCount);
+        return candidates
+                .filter(move -> move.group().isShard()
+                        && getDifference(move) > move.group().load() + margin)
+                .max(Comparator.comparingDouble(this::getDifference)
+                        .thenComparingDouble(
+                                move -> loadsByLoop.getOrDefault(getLoop(move.group(), move.sourceId()), 0.0))
+                        .thenComparingDouble(move -> -move.group().load()));
+    }
+
+    private double getDifference(Move move) {
+        return getLoad(move.sourceId()) - getLoad(move.targetId());
+    }
+
+    private void addLoad(GroupView group, int nodeId, double load) {
+        loadsByNodeId.merge(nodeId, load, Double::sum);
+        loadsByLoop.merge(getLoop(group, nodeId), load, Double::sum);
+        totalLoad += load;
+    }
+
+    private ShardLoop getLoop(GroupView group, int nodeId) {
+        return new ShardLoop(nodeId, group.group() % site.getNode(nodeId).shardLoopCount());
+    }
+}

@@ -1,0 +1,48 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.raft.RaftStatus;
+import java.util.List;
+
+/**
+ * One node's answer to a survey.
+ *
+ * @param healthy whether its clock and its disk space allow it to lead
+ * @param caughtUpGroups the groups whose log and history it holds in full
+ */
+record NodeReport(boolean healthy, int shardLoopCount, List<Integer> caughtUpGroups, List<LedGroup> ledGroups) {
+    /** A group that the node leads. See {@link RaftStatus} and {@link ReplicaStatus} for the components. */
+    record LedGroup(
+            int group,
+            long term,
+            List<Integer> voters,
+            List<Integer> learners,
+            List<Integer> upToDateNodeIds,
+            long appliedBytes) {
+        static LedGroup of(ReplicaStatus status) {
+            RaftStatus raft = status.raft();
+            return new LedGroup(
+                    status.group(),
+                    raft.term(),
+                    raft.configuration().voters(),
+                    raft.configuration().learners(),
+                    raft.upToDateNodeIds(),
+                    status.appliedBytes());
+        }
+    }
+
+    static NodeReport of(NodeContext node, List<ReplicaStatus> statuses) {
+        return new NodeReport(
+                node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
+                node.getSettings().shardLoopCount(),
+                statuses.stream()
+                        .filter(ReplicaStatus::isCaughtUp)
+                        .map(ReplicaStatus::group)
+                        .toList(),
+                statuses.stream()
+                        .filter(ReplicaStatus::leader)
+                        .map(LedGroup::of)
+                        .toList());
+    }
+}

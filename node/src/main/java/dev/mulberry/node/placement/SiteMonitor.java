@@ -1,0 +1,85 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.placement.NodeReport.LedGroup;
+import dev.mulberry.node.placement.NodeView.Liveness;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.raft.Configuration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns successive surveys into {@link SiteView}s. It remembers only loads and how long nodes have been up or down. */
+final class SiteMonitor {
+    /** Lets a restarted node compile its code as a follower, and keeps work away from one that keeps failing. */
+    private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long DOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long LOST_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+    private final int site;
+    private final Map<Integer, Long> healthySinceNanos = new HashMap<>();
+    private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+    private final Map<Integer, LoadEstimator> estimatorsByGroup = new HashMap<>();
+
+    SiteMonitor(int site) {
+        this.site = site;
+    }
+
+    /** Records a survey. {@code reports} holds the nodes that answered, by node id. */
+    SiteView recordSurvey(Map<Integer, NodeReport> reports, Topology topology, ReferenceData data, long nowNanos) {
+        List<NodeView> nodes = topology.getNodeIds(site).stream()
+                .map(nodeId -> observeNode(nodeId, NodeState.readState(data, nodeId), reports.get(nodeId), nowNanos))
+                .toList();
+        Map<Integer, Map.Entry<Integer, LedGroup>> leadersByGroup = new TreeMap<>();
+        reports.forEach((nodeId, report) -> {
+            for (LedGroup group : report.ledGroups()) {
+                leadersByGroup.merge(
+                        group.group(),
+                        Map.entry(nodeId, group),
+                        (first, second) ->
+                                first.getValue().term() > second.getValue().term() ? first : second);
+            }
+        });
+        List<GroupView> groups = leadersByGroup.values().stream()
+                .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
+                .toList();
+        return new SiteView(topology.getReplicaCount(), nodes, groups, topology.getShardCount() + 1 - groups.size());
+    }
+
+    private NodeView observeNode(int nodeId, NodeState state, @Nullable NodeReport report, long nowNanos) {
+        long healthyNanos = measureDuration(healthySinceNanos, nodeId, report != null && report.healthy(), nowNanos);
+        long silentNanos = measureDuration(silentSinceNanos, nodeId, report == null, nowNanos);
+        if (report != null) {
+            return new NodeView(nodeId, state, Liveness.RUNNING, healthyNanos >= STABLE_NANOS, report.shardLoopCount());
+        }
+        Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
+        return new NodeView(nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, 1);
+    }
+
+    private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {
+        List<Integer> upToDateNodeIds = group.upToDateNodeIds().stream()
+                .filter(nodeId -> {
+                    NodeReport report = reports.get(nodeId);
+                    return report != null && report.caughtUpGroups().contains(group.group());
+                })
+                .toList();
+        double load = estimatorsByGroup
+                .computeIfAbsent(group.group(), _ -> new LoadEstimator())
+                .estimateLoad(leaderId, group.appliedBytes(), nowNanos);
+        return new GroupView(
+                group.group(), leaderId, new Configuration(group.voters(), group.learners()), upToDateNodeIds, load);
+    }
+
+    /** Returns for how long {@code condition} has held for a node without interruption. */
+    private static long measureDuration(Map<Integer, Long> sinceNanos, int nodeId, boolean condition, long nowNanos) {
+        if (!condition) {
+            sinceNanos.remove(nodeId);
+            return 0;
+        }
+        return nowNanos - sinceNanos.computeIfAbsent(nodeId, _ -> nowNanos);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.placement.NodeView.Liveness;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The result of one survey of a site.
+ *
+ * @param groups the groups that have a leader
+ */
+record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, int leaderlessGroupCount) {
+    /** Returns a node. One that the cluster file no longer lists counts as removed. */
+    NodeView getNode(int nodeId) {
+        return nodes.stream()
+                .filter(node -> node.nodeId() == nodeId)
+                .findFirst()
+                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, 1));
+    }
+
+    /** Returns whether one of the group's replicas is being replaced. */
+    boolean isMoving(GroupView group) {
+        return group.members().getMembers().size() > replicaCount;
+    }
+
+    /** Counts the groups of {@code nodeId} that would have no up-to-date majority if it and those nodes stopped. */
+    long countGroupsAtRisk(int nodeId, IntPredicate mayAlsoStop) {
+        return groups.stream()
+                .filter(group -> group.members().isVoter(nodeId))
+                .filter(group -> group.getUpToDateVoters().stream()
+                                .filter(voterId -> voterId != nodeId && !mayAlsoStop.test(voterId))
+                                .count()
+                        < group.members().getMajorityCount())
+                .count();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.placement.codec.Action;
+import dev.mulberry.node.placement.codec.MessageHeaderDecoder;
+import dev.mulberry.node.placement.codec.StepDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.raft.Configuration;
+import dev.mulberry.raft.RaftGroup;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * Performs the {@link Step}s that reach one replica. A step may be late, repeated or planned from an old survey, so this
+ * class keeps the group at its replica count or one member above it, and Raft refuses what would risk the majority.
+ */
+final class StepExecutor implements ShardService {
+    private final NodeContext node;
+    private final Supplier<RaftGroup> raftGroup;
+    private final Runnable pollRequester;
+
+    StepExecutor(NodeContext node, Supplier<RaftGroup> raftGroup, Runnable pollRequester) {
+        this.node = node;
+        this.raftGroup = raftGroup;
+        this.pollRequester = pollRequester;
+    }
+
+    @Override
+    public int getSchemaId() {
+        return StepDecoder.SCHEMA_ID;
+    }
+
+    @Override
+    public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, offset);
+        if (length < Step.ENCODED_BYTES
+                || header.templateId() != StepDecoder.TEMPLATE_ID
+                || Address.getSite(source) != node.getSite()) {
+            node.getCounters().getCounter("malformed_messages").increment();
+            return;
+        }
+        StepDecoder step = new StepDecoder().wrapAndApplyHeader(buffer, offset, header);
+        String outcome = performAction(step.action(), step.nodeId())
+                ? step.action().name().toLowerCase(Locale.ROOT)
+                : "refused";
+        node.getCounters().getCounter("placement_steps_" + outcome).increment();
+        pollRequester.run();
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        return Loop.NO_DEADLINE;
+    }
+
+    private boolean performAction(Action action, int subjectId) {
+        RaftGroup group = raftGroup.get();
+        Configuration members = group.getConfiguration();
+        int replicaCount = node.getTopology().getReplicaCount();
+        return switch (action) {
+            case TRANSFER_LEADERSHIP -> group.transferLeadership(subjectId);
+            case ADD_LEARNER ->
+                members.getMembers().size() <= replicaCount
+                        && node.getTopology().getNodeIds(node.getSite()).contains(subjectId)
+                        && group.addLearner(subjectId);
+            case PROMOTE_LEARNER -> group.promoteLearner(subjectId);
+            case REMOVE_MEMBER ->
+                (!members.isVoter(subjectId) || members.voters().size() > replicaCount)
+                        && group.removeMember(subjectId);
+            case ATTEST_DISK -> {
+                group.attestDisk();
+                yield true;
+            }
+            case SBE_UNKNOWN, NULL_VAL -> false;
+        };
+    }
+}

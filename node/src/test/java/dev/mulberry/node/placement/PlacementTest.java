@@ -1,0 +1,131 @@
+package dev.mulberry.node.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.mulberry.node.placement.codec.Action;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+    private static final int SETTLE_SECONDS = 200;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6, 7, 12, 16})
+    void newSiteWithAnEvenLoadMovesNothing(int nodeCount) {
+        ModelSite site = new ModelSite(nodeCount, 3);
+        assertThat(site.runForSeconds(30)).isEmpty();
+
+        site.applyPeakLoad(0);
+        assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 16})
+    void otherShardsMakeRoomForAHotShard(int nodeCount) {
+        ModelSite site = new ModelSite(nodeCount, 3);
+        NodePlacement before = site.getPlacements().getFirst();
+        site.applyPeakLoad(0.3);
+
+        assertThat(site.runForSeconds(SETTLE_SECONDS)).noneMatch(step -> step.group() == 0);
+        assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
+        assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 4, 3", "3, 6, 3", "3, 16, 3", "5, 8, 5", "1, 2, 1"})
+    void addedNodesTakeTheirShare(int oldNodeCount, int newNodeCount, int replicaCount) {
+        ModelSite site = new ModelSite(oldNodeCount, replicaCount);
+        site.applyPeakLoad(0);
+        site.setNodeCount(newNodeCount);
+        List<Step> steps = site.runForSeconds(SETTLE_SECONDS);
+
+        double leaderShare = (double) site.groups.size() / newNodeCount;
+        double replicaShare = leaderShare * replicaCount;
+        assertThat(site.getPlacements()).allSatisfy(placement -> {
+            assertThat((double) placement.replicaCount()).isCloseTo(replicaShare, within(1.5 + replicaShare / 5));
+            assertThat((double) placement.leaderCount()).isCloseTo(leaderShare, within(1.5 + leaderShare / 5));
+            assertThat(placement.settled()).isTrue();
+        });
+        assertThat(steps)
+                .filteredOn(step -> step.action() == Action.ADD_LEARNER)
+                .hasSizeLessThanOrEqualTo((int) (replicaShare * (newNodeCount - oldNodeCount)));
+    }
+
+    @Test
+    void removedNodeGivesUpEveryReplica() {
+        ModelSite site = new ModelSite(5, 3);
+        site.setState(1, NodeState.REMOVED);
+        site.runForSeconds(SETTLE_SECONDS);
+
+        assertThat(site.getPlacements().getFirst().replicaCount()).isZero();
+        assertThat(site.groups).allMatch(group -> group.voters.size() == 3 && group.learners.isEmpty());
+    }
+
+    @Test
+    void stoppedNodeKeepsItsReplicasForFifteenMinutes() {
+        ModelSite site = new ModelSite(4, 3);
+        stopNode(site, 4);
+        assertThat(site.runForSeconds(14 * 60)).allMatch(step -> step.action() == Action.TRANSFER_LEADERSHIP);
+
+        site.runForSeconds(SETTLE_SECONDS);
+        assertThat(site.getPlacements().getLast().replicaCount()).isZero();
+    }
+
+    @Test
+    void restartedNodeLeadsAgainOnceItIsStable() {
+        ModelSite site = new ModelSite(3, 3);
+        stopNode(site, 3);
+        site.runForSeconds(30);
+        site.stoppedNodeIds.clear();
+        assertThat(site.runForSeconds(9)).isEmpty();
+
+        site.runForSeconds(30);
+        assertThat(site.getPlacements().getLast().leaderCount()).isGreaterThanOrEqualTo(18);
+    }
+
+    @Test
+    void abandonsMovesToANodeThatStopped() {
+        ModelSite site = new ModelSite(3, 3);
+        site.setNodeCount(4);
+        site.runForSeconds(11);
+        assertThat(site.getPlacements().getLast().replicaCount()).isPositive();
+
+        stopNode(site, 4);
+        site.runForSeconds(30);
+        assertThat(site.getPlacements().getLast().replicaCount()).isZero();
+    }
+
+    @Test
+    void refusesADrainThatWouldCostAMajority() {
+        ModelSite site = new ModelSite(5, 5);
+        stopNode(site, 5);
+        NodeCommands.requireSafeToStop(1, site.surveySite(), site.data);
+        site.setState(1, NodeState.DRAINING);
+
+        assertThatThrownBy(() -> NodeCommands.requireSafeToStop(2, site.surveySite(), site.data))
+                .hasMessage(
+                        "cannot drain a2: stopping it would leave 65 groups without a majority; draining, down or catching up: a1, a5");
+    }
+
+    @Test
+    void refusesARemovalWithoutASpareNode() {
+        ModelSite site = new ModelSite(4, 3);
+        NodeCommands.requireSpareNodes(1, site.surveySite(), site.data);
+        stopNode(site, 4);
+
+        assertThatThrownBy(() -> NodeCommands.requireSpareNodes(1, site.surveySite(), site.data))
+                .hasMessageContaining("add a node first");
+    }
+
+    private static void stopNode(ModelSite site, int nodeId) {
+        site.stoppedNodeIds.add(nodeId);
+        site.groups.stream()
+                .filter(group -> group.leaderId == nodeId)
+                .forEach(group -> group.leaderId = group.voters.get(1));
+    }
+}
