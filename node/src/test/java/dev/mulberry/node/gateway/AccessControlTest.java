@@ -1,0 +1,170 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.node.gateway.FakeVenue.SECRET;
+import static dev.mulberry.protocol.ReportType.FILL;
+import static dev.mulberry.protocol.ReportType.POSTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.protocol.AmendEncoder;
+import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.DigestQueryEncoder;
+import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.HistoryQueryEncoder;
+import dev.mulberry.protocol.HistoryView;
+import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.LogoutDecoder;
+import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.OperatorRequestEncoder;
+import dev.mulberry.protocol.QuotaQueryEncoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import dev.mulberry.protocol.ShardLeadersQueryEncoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccessControlTest extends VenueFixture {
+    /** One valid message of each kind that a client can send after its logon. */
+    private static final List<Consumer<FakeClient>> MESSAGES = List.of(
+            client -> client.subscribeFromStart(),
+            client -> client.subscribe(0, true),
+            client -> client.buy(1, 2, 1),
+            client -> client.post(2, 2, 1),
+            client -> client.cancel(3, 0, 1),
+            client -> client.queryBook(0, 0),
+            client -> client.queryBook(0, 10),
+            client -> client.sendMessage(
+                    new AmendEncoder(),
+                    amend -> amend.requestId(4).targetRequestId(1).price(1)),
+            client -> client.sendMessage(
+                    new MassCancelEncoder(), request -> request.requestId(5).instrumentId(-1)),
+            client -> client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(1)),
+            client -> client.sendMessage(new ShardLeadersQueryEncoder(), query -> query.queryId(1)),
+            client -> client.sendMessage(new InstrumentQueryEncoder(), query -> query.symbol("BOND0")),
+            client -> client.sendMessage(new RequestStatusQueryEncoder(), query -> query.requestId(1)),
+            client -> client.sendMessage(new QuotaQueryEncoder(), query -> query.queryId(1)),
+            client -> client.sendMessage(new DigestQueryEncoder(), query -> query.queryId(1)),
+            client -> client.sendMessage(
+                    new HistoryQueryEncoder(),
+                    query -> query.view(HistoryView.LIVE).maxEventCount(9)),
+            client -> client.sendMessage(
+                    new OperatorRequestEncoder(),
+                    request -> request.last(BooleanType.TRUE).command("halt").putBody(new byte[1], 0, 1)));
+
+    @Test
+    void sendsAnUnauthenticatedClientNothingButALogout() {
+        for (Consumer<FakeClient> message : MESSAGES) {
+            FakeClient anonymous = venue.openConnection("a1");
+            FakeClient wrongSecret = venue.openConnection("a1").logOn("dealer-1", "wrong");
+            FakeClient unknownAccount = venue.openConnection("a1").logOn("nobody", SECRET);
+            for (FakeClient client : List.of(anonymous, wrongSecret, unknownAccount)) {
+                message.accept(client);
+                venue.runMillis(10);
+                assertThat(client.getTemplateIds()).containsExactly(LogoutDecoder.TEMPLATE_ID);
+                assertThat(client.closed).isTrue();
+            }
+            assertThat(wrongSecret.details).isEqualTo(unknownAccount.details);
+        }
+        assertThat(dealer.getReportTypes()).containsExactly(POSTED);
+    }
+
+    @Test
+    void letsNoDealerSeeOrChangeAnotherDealersPosting() {
+        FakeClient rival = venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
+        MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(rival));
+        venue.runMillis(100);
+        buyUnits(trader, 1, 1);
+        assertThat(dealer.getReportTypes()).containsExactly(POSTED, FILL);
+        assertThat(rival.reports).extracting(Report::accountId).containsOnly(2);
+        assertThat(rival.details).contains("only an operator can run commands");
+    }
+
+    @Test
+    void refusesADropCopyToADealerAndTradingToAnOperator() {
+        FakeClient rival = venue.openConnection("a1").logOn("dealer-2", SECRET).subscribe(0, true);
+        FakeClient operator =
+                venue.openConnection("a1").logOn("operator", SECRET).subscribe(0, true);
+        operator.cancel(1, 0, 1);
+        buyUnits(trader, 1, 1);
+        assertThat(rival.reasons).containsExactly(Reason.NOT_PERMITTED);
+        assertThat(rival.reports).isEmpty();
+        assertThat(operator.reasons).containsExactly(Reason.NOT_PERMITTED);
+    }
+
+    @Test
+    void closesASessionWhoseSecretWasReplaced() {
+        venue.changeAccount("trader-1", account -> account.withSecretHash(SecretHash.hashSecret("new")));
+        venue.changeAccount("dealer-1", account -> account.withSecretHash(SecretHash.hashSecret("new")));
+        trader.buy(1, 0, 1);
+        venue.runMillis(300);
+        assertThat(trader.reasons).containsExactly(Reason.AUTHENTICATION_FAILED);
+        assertThat(dealer.reasons).containsExactly(Reason.AUTHENTICATION_FAILED);
+        assertThat(dealer.getReportTypes()).containsExactly(POSTED);
+    }
+
+    @Test
+    void closesSilentConnections() {
+        FakeClient anonymous = venue.openConnection("a1");
+        venue.runMillis(11_000);
+        trader.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(9));
+        venue.runMillis(5000);
+        assertThat(anonymous.details).containsExactly("no logon arrived within 10000 ms");
+        assertThat(dealer.details).containsExactly("no message arrived within 15000 ms");
+        assertThat(trader.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence))
+                .containsExactly(9L);
+        assertThat(trader.closed).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void survivesFuzzedClientFrames(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int round = 0; round < 1500; round++) {
+            String account = List.of("dealer-2", "trader-2", "operator").get(round % 3);
+            FakeClient client = venue.openConnection("a1");
+            client.outputFilter = bytes -> random.nextInt(3) == 0 ? mutateBytes(bytes, random) : bytes;
+            client.logOn(account, SECRET).subscribe(0, false);
+            for (int count = 0; count < 10; count++) {
+                MESSAGES.get(random.nextInt(MESSAGES.size())).accept(client);
+            }
+            venue.runMillis(6);
+            assertThat(client.reports).noneMatch(report -> report.accountId() == 1 && !account.equals("operator"));
+            client.disconnect();
+        }
+        dealer.post(2, 1, 300);
+        venue.runMillis(10);
+        trader.buy(1, 1, 1);
+        venue.runMillis(10);
+        assertThat(trader.getReportTypes()).containsExactly(FILL);
+    }
+
+    @Test
+    void recoversFromTruncatedFeedMessages() {
+        SplittableRandom random = new SplittableRandom(1);
+        venue.gatewayInputFilter =
+                bytes -> random.nextInt(10) == 0 ? Arrays.copyOf(bytes, bytes.length - random.nextInt(1, 8)) : bytes;
+        for (int requestId = 1; requestId <= 500; requestId++) {
+            trader.buy(requestId, 0, 1);
+            trader.queryBook(0, 0);
+            venue.runMillis(2);
+        }
+        venue.gatewayInputFilter = UnaryOperator.identity();
+        venue.runMillis(1000);
+        assertThat(trader.reports).hasSize(500);
+    }
+
+    private static byte[] mutateBytes(byte[] bytes, SplittableRandom random) {
+        int offset = random.nextInt(bytes.length);
+        byte value = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(-1, 2));
+        Arrays.fill(bytes, offset, Math.min(bytes.length, offset + (1 << random.nextInt(4))), value);
+        return bytes;
+    }
+}

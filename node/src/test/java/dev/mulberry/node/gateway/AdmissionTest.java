@@ -1,0 +1,92 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.protocol.ReportType.CANCELLED;
+import static dev.mulberry.protocol.ReportType.CANCEL_PENDING;
+import static dev.mulberry.protocol.ReportType.EXPIRED;
+import static dev.mulberry.protocol.ReportType.FILL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.protocol.Reason;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest extends VenueFixture {
+    @Test
+    void keepsTheShardBusyAndAcceptsCancelsAtThreeTimesItsCapacity() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 2;
+        for (int requestId = 1; requestId <= 12_000; requestId++) {
+            trader.buy(requestId, 0, 1);
+            venue.runMillis(requestId % 6 == 0 ? 1 : 0);
+        }
+        assertThat(trader.reports).hasSizeGreaterThan(3950);
+        trader.cancel(20_000, 0, 19_999);
+        venue.runMillis(200);
+        assertThat(trader.getReportTypes()).endsWith(CANCEL_PENDING);
+        assertThat(trader.reasons).containsOnly(Reason.OVERLOADED).hasSize(12_001 - trader.reports.size());
+    }
+
+    @Test
+    void refusesNothingDuringAShortStall() {
+        leader.committing = false;
+        buyUnits(trader, 1, 200);
+        venue.runMillis(300);
+        buyUnits(trader, 201, 200);
+        leader.committing = true;
+        buyUnits(trader, 401, 100);
+        assertThat(trader.reports).hasSize(500);
+    }
+
+    @Test
+    void refusesOnlyUnsentOrdersWhileTheShardHasNoLeader() {
+        venue.gatewayInputFilter = _ -> new byte[0];
+        trader.buy(1, 0, 1);
+        venue.runMillis(2500);
+        trader.buy(2, 0, 1);
+        dealer.cancel(2, 0, 1);
+        venue.runMillis(2500);
+        assertThat(trader.reasons).containsExactly(Reason.UNAVAILABLE);
+
+        venue.gatewayInputFilter = UnaryOperator.identity();
+        venue.runMillis(600);
+        assertThat(trader.reports).extracting(Report::requestId).containsExactly(1L);
+        assertThat(dealer.getReportTypes()).endsWith(CANCELLED);
+    }
+
+    @Test
+    void takesOnlyCancelsWhenTheDiskIsNearlyFull() {
+        leader.getNodeContext().setDiskNearlyFull(true);
+        trader.buy(1, 0, 1);
+        dealer.cancel(2, 0, 1);
+        venue.runMillis(50);
+        assertThat(trader.reasons).containsExactly(Reason.DISK_FULL);
+        assertThat(dealer.getReportTypes()).endsWith(CANCELLED);
+    }
+
+    @Test
+    void takesOnlyCancelsWhileNoReplicaMayStamp() {
+        leader.stamping = false;
+        trader.buy(1, 0, 1);
+        dealer.cancel(2, 0, 1);
+        venue.runMillis(50);
+        assertThat(trader.reasons).containsExactly(Reason.CLOCK_UNSYNCHRONIZED);
+        assertThat(dealer.getReportTypes()).endsWith(CANCEL_PENDING);
+
+        leader.stamping = true;
+        buyUnits(trader, 2, 1);
+        assertThat(trader.getReportTypes()).containsExactly(EXPIRED);
+        assertThat(dealer.getReportTypes()).endsWith(CANCELLED);
+    }
+
+    @Test
+    void appliesChangedLimitsToOpenSessionsButNeverToCancels() {
+        venue.changeAccount("trader-1", account -> account.withLimits(100, 5));
+        trader.buy(1, 0, 101);
+        buyUnits(trader, 2, 6);
+        trader.cancel(9, 0, 8);
+        venue.runMillis(5);
+        assertThat(trader.reasons).containsExactly(Reason.QUANTITY_LIMIT, Reason.RATE_LIMIT);
+        assertThat(trader.getReportTypes()).startsWith(FILL, FILL, FILL, FILL, FILL, CANCEL_PENDING);
+    }
+}

@@ -1,0 +1,196 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.protocol.ReportType.FILL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.DigestDecoder;
+import dev.mulberry.protocol.DigestQueryEncoder;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.HistoryPageDecoder;
+import dev.mulberry.protocol.HistoryQueryEncoder;
+import dev.mulberry.protocol.HistoryView;
+import dev.mulberry.protocol.InstrumentListDecoder;
+import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.QuotaDecoder;
+import dev.mulberry.protocol.QuotaQueryEncoder;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusDecoder;
+import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import dev.mulberry.protocol.UnsubscribeEncoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class QueryTest extends VenueFixture {
+    private record Row(long timestamp, int origin, long position, String type, String fields) {}
+
+    @Test
+    void returnsTheSameStableHistoryAndDigestAtEverySite() {
+        buyUnits(trader, 1, 700);
+        buyUnits(venue.connect("b1", "trader-2"), 1, 300);
+        buyUnits(venue.connect("c1", "trader-3"), 1, 10);
+        buyUnits(trader, 701, 1);
+        List<FakeClient> operators = Stream.of("a1", "b2", "c3")
+                .map(node -> venue.connect(node, "operator"))
+                .toList();
+        operators.forEach(operator -> operator.sendMessage(new DigestQueryEncoder(), query -> query.queryId(1)));
+        venue.shipping = false;
+        venue.runMillis(10);
+        List<Long> digests = operators.stream()
+                .map(operator -> operator.mapMessages(new DigestDecoder(), DigestDecoder::digest)
+                        .getFirst())
+                .toList();
+        long digestEventCount = operators
+                .getFirst()
+                .mapMessages(
+                        new DigestDecoder(), digest -> Cursor.of(digest::cursor).countEvents())
+                .getFirst();
+
+        List<Row> expected = readHistory(operators.get(0), HistoryView.STABLE, 1000);
+        assertThat(expected)
+                .hasSizeGreaterThan(1000)
+                .hasSize((int) digestEventCount)
+                .isSortedAccordingTo(Comparator.comparingLong(Row::timestamp).thenComparingInt(Row::origin));
+        assertThat(readHistory(operators.get(1), HistoryView.STABLE, 7)).isEqualTo(expected);
+        assertThat(readHistory(operators.get(2), HistoryView.LIVE, 1000)).startsWith(expected.toArray(Row[]::new));
+        assertThat(digests).containsOnly(digests.getFirst());
+    }
+
+    @Test
+    void stallsTheStableHistoryButNotTheLiveOneDuringAPartition() {
+        venue.shipping = false;
+        buyUnits(trader, 1, 5);
+        assertThat(readHistory(trader, HistoryView.STABLE, 100)).isEmpty();
+        assertThat(readHistory(trader, HistoryView.LIVE, 100)).hasSize(5);
+    }
+
+    @Test
+    void showsAnAccountOnlyItsOwnEventsAndHidesTheOrderFromTheDealer() {
+        buyUnits(trader, 1, 1000);
+        assertThat(readHistory(venue.connect("a1", "dealer-2"), HistoryView.LIVE, 100))
+                .isEmpty();
+        assertThat(readHistory(trader, HistoryView.LIVE, 100))
+                .hasSize(1000)
+                .allMatch(row -> row.fields().contains("remaining_quantity"));
+        assertThat(readHistory(dealer, HistoryView.LIVE, 100))
+                .hasSize(1001)
+                .noneMatch(row -> row.fields().contains("remaining_quantity"));
+    }
+
+    @Test
+    void findsTheReportsOfARequestAtAnotherSite() {
+        buyUnits(trader, 1, 600);
+        dealer.cancel(2, 0, 1);
+        venue.runMillis(50);
+        assertThat(readStatus("trader-1", 17)).containsExactly(FILL);
+        assertThat(readStatus("trader-2", 17)).isEmpty();
+        assertThat(readStatus("dealer-1", 1)).isEqualTo(dealer.getReportTypes());
+    }
+
+    @Test
+    void showsQuotaOnlyToItsDealerAndToOperators() {
+        Map.of("dealer-1", 1, "operator", 1, "dealer-2", 0, "trader-1", 0).forEach((account, expectedCount) -> {
+            FakeClient client = venue.connect("b1", account);
+            client.sendMessage(new QuotaQueryEncoder(), query -> query.queryId(1));
+            venue.runMillis(5);
+            assertThat(client.mapMessages(
+                            new QuotaDecoder(), quota -> quota.postings().count()))
+                    .containsExactly(expectedCount);
+        });
+    }
+
+    @Test
+    void conflatesBookUpdatesAndSendsNoneWithoutAChange() {
+        FakeClient watcher = venue.connect("a3", "trader-2");
+        watcher.queryBook(0, 100);
+        venue.runMillis(20);
+        buyUnits(trader, 1, 100);
+        venue.runMillis(500);
+        watcher.sendMessage(new UnsubscribeEncoder(), request -> request.queryId(7));
+        buyUnits(trader, 101, 1);
+        venue.runMillis(500);
+        List<List<Long>> books = watcher.mapMessages(new BookDecoder(), book -> {
+            BookDecoder.LevelsDecoder level = book.levels().next();
+            return List.of(book.queryId(), level.venueQuantity(), level.localQuantity());
+        });
+        assertThat(books).doesNotHaveDuplicates().allMatch(book -> book.getFirst() == 7);
+        assertThat(books.stream().map(book -> book.get(1)).distinct())
+                .containsExactly(POSTED_QUANTITY, POSTED_QUANTITY - 100);
+    }
+
+    @Test
+    void repeatsAQueryAtTheNextLeader() {
+        trader.queryBook(0, 0);
+        leader.electLeader();
+        venue.runMillis(20);
+        assertThat(trader.getTemplateIds()).containsOnlyOnce(BookDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void looksUpInstruments() {
+        for (String symbol : List.of("BOND3", "", "NONE")) {
+            trader.sendMessage(
+                    new InstrumentQueryEncoder(),
+                    query -> query.firstInstrumentId(1).symbol(symbol));
+        }
+        venue.runMillis(1);
+        assertThat(trader.mapMessages(
+                        new InstrumentListDecoder(), list -> list.instruments().count()))
+                .containsExactly(1, 3);
+        assertThat(trader.details).containsExactly("no instrument has the symbol 'NONE'");
+    }
+
+    private List<ReportType> readStatus(String account, long requestId) {
+        FakeClient client = venue.connect("c1", account);
+        client.sendMessage(new RequestStatusQueryEncoder(), query -> query.requestId(requestId));
+        venue.runMillis(500);
+        List<ReportType> types = new ArrayList<>();
+        List<BooleanType> lastFlags = client.mapMessages(new RequestStatusDecoder(), status -> {
+            UnsafeBuffer frames = new UnsafeBuffer();
+            status.wrapReports(frames);
+            new FrameReader()
+                    .read(
+                            frames,
+                            0,
+                            frames.capacity(),
+                            frame -> types.add(
+                                    frame.decode(new ExecutionReportDecoder()).reportType()));
+            return status.last();
+        });
+        assertThat(lastFlags).endsWith(BooleanType.TRUE).containsOnlyOnce(BooleanType.TRUE);
+        return types;
+    }
+
+    private List<Row> readHistory(FakeClient client, HistoryView view, int pageSize) {
+        List<Row> rows = new ArrayList<>();
+        Cursor after = new Cursor();
+        for (boolean endReached = false; !endReached; ) {
+            client.clearMessages();
+            client.sendMessage(
+                    new HistoryQueryEncoder(),
+                    query -> after.writeTo(query.instrumentId(-1).view(view).maxEventCount(pageSize)::putAfter));
+            venue.runMillis(3);
+            endReached = client.mapMessages(new HistoryPageDecoder(), page -> {
+                        page.events()
+                                .forEach(event -> rows.add(new Row(
+                                        event.timestamp(),
+                                        event.origin(),
+                                        event.position(),
+                                        event.eventType(),
+                                        event.fields())));
+                        after.setAll(page::nextCursor);
+                        return page.endReached() == BooleanType.TRUE;
+                    })
+                    .getFirst();
+        }
+        return rows;
+    }
+}
