@@ -13,16 +13,16 @@ import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 
 /**
- * Times the 64 engines of a one-site node on one thread, with 1,000,000 postings and the market open's mix of requests.
+ * Times the 64 engines of a one-site node on one thread, with the market open's inventory and mix of requests.
  * journal/paged-state.md has the command and the results.
  */
 final class EngineBenchmark implements EngineListener {
-    private static final int SHARD_COUNT = 64;
-    private static final int INSTRUMENT_COUNT = 60_000;
-    private static final int POSTING_COUNT = 1_000_000;
+    private static final int SHARD_COUNT = Integer.getInteger("shardCount", 64);
+    private static final int INSTRUMENT_COUNT = Integer.getInteger("instrumentCount", 60_000);
+    private static final int POSTING_COUNT = Integer.getInteger("postingCount", 8 * INSTRUMENT_COUNT);
     private static final int DEALER_COUNT = 400;
     private static final int TRADER_COUNT = 9000;
-    private static final int REQUESTS_PER_ROUND = 2_000_000;
+    private static final int REQUESTS_PER_ROUND = 500_000;
     private static final int REQUESTS_PER_BATCH = 250;
     private static final long NANOS_PER_BATCH = 1_250_000;
     private static final long TICK = 1_000_000;
@@ -57,7 +57,7 @@ final class EngineBenchmark implements EngineListener {
         }
         measureRound("order", REQUESTS_PER_ROUND / 10, _ -> writeOrder());
         measureRound("reprice", REQUESTS_PER_ROUND / 10, _ -> writeReprice());
-        for (int shard : new int[] {0, 1, 0, 1}) {
+        for (int shard : new int[] {0, SHARD_COUNT - 1, 0, SHARD_COUNT - 1}) {
             long startNanos = System.nanoTime();
             StateSnapshot snapshot = engines[shard].captureSnapshot();
             long captureNanos = System.nanoTime() - startNanos;

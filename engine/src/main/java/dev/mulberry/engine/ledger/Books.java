@@ -8,6 +8,7 @@ import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
+import dev.mulberry.engine.state.Treaps;
 import dev.mulberry.protocol.Side;
 
 /**
@@ -18,6 +19,7 @@ public final class Books {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int REPLENISHED = LAYOUT.addInt();
     private static final int MINIMUM_COUNT = LAYOUT.addInt();
+    private static final int POSTING_ROOT = LAYOUT.addInt();
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
 
     private final KeyedRows rows;
@@ -88,6 +90,10 @@ public final class Books {
         int book = (int) replenishedBooks.removeHead();
         table.setInt(book, REPLENISHED, 0);
         return book;
+    }
+
+    Treaps createPostingTrees(Table postings, Treaps.Columns columns) {
+        return new Treaps(table, POSTING_ROOT, postings, columns);
     }
 
     void addIssuedQuantity(int book, long delta) {

@@ -9,6 +9,7 @@ import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Treaps;
 import dev.mulberry.protocol.Protocol;
@@ -65,15 +66,19 @@ public final class Postings extends RequestRows {
     private final CircularLists accountLists;
     private final RecentTable closedTotals;
 
+    /** The number of postings with a minimum. While it is 0, a fill need not read its book's row. */
+    private final Scalar minimumCount;
+
     /** Holds each live posting at most once. */
     private final RowQueue reviewQueue;
 
     Postings(StateStore store, Books books, int maxRememberedRequests) {
         super(store, LAYOUT);
         this.books = books;
-        trees = new Treaps(store, table, TREE_COLUMNS);
+        trees = books.createPostingTrees(table, TREE_COLUMNS);
         accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         closedTotals = new RecentTable(store, Math.max(1, maxRememberedRequests / REQUESTS_PER_CLOSED_POSTING));
+        minimumCount = store.createScalar();
         reviewQueue = new RowQueue(store, 1);
     }
 
@@ -184,6 +189,7 @@ public final class Postings extends RequestRows {
         accountLists.append(posted.getAccountId(), posting);
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(book, 1);
+            minimumCount.add(1);
         }
         if (getSuspendAfterMillis(posting) > 0) {
             queueReview(posting);
@@ -197,8 +203,12 @@ public final class Postings extends RequestRows {
                 getRequestId(posting),
                 filledQuantity,
                 0);
+        if (books.hasMinimums(getBook(posting))) {
+            books.markReplenished(getBook(posting));
+        }
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(getBook(posting), -1);
+            minimumCount.add(-1);
         }
         trees.remove(getBook(posting), posting);
         accountLists.remove(getAccountId(posting), posting);
@@ -212,7 +222,8 @@ public final class Postings extends RequestRows {
     }
 
     void setWeights(int posting, long[] weights) {
-        if (trees.setWeights(posting, weights)) {
+        // With minimums, less of one posting can make an order fillable too.
+        if (trees.setWeights(posting, weights) || (minimumCount.get() > 0 && books.hasMinimums(getBook(posting)))) {
             books.markReplenished(getBook(posting));
         }
     }

@@ -38,8 +38,6 @@ public final class RequestTable {
     /** Entry times are shard time in units of about 1 s. */
     private static final int TIME_SHIFT = 30;
 
-    private static final int MAX_EVICTIONS_PER_INSERT = 2;
-
     private final RecentTable entries;
     private final Table accounts;
     private final ShardClock clock;
@@ -95,7 +93,7 @@ public final class RequestTable {
     }
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
-        for (int count = 0; count < MAX_EVICTIONS_PER_INSERT && isEvictionDue(); count++) {
+        for (int count = 0; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
             raiseFloor(RequestRows.unpackAccountId(entries.getOldestFirstKey()), entries.getOldestSecondKey());
             entries.evictOldest();
         }

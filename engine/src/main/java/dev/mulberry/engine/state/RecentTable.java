@@ -10,6 +10,9 @@ package dev.mulberry.engine.state;
 public final class RecentTable {
     public static final long ABSENT = -1;
 
+    /** Entries join their buckets this many at a time, so that the cache misses overlap. Newer ones are scanned. */
+    public static final int BATCH_SIZE = 32;
+
     private static final int ENTRIES_PER_BUCKET = 64;
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int FIRST_KEY = LAYOUT.addLong();
@@ -49,24 +52,30 @@ public final class RecentTable {
         }
         long sequence = lastSequence.add(1);
         int row = getRow(sequence);
-        int bucket = computeBucket(firstKey, secondKey);
         entries.set(row, FIRST_KEY, firstKey);
         entries.set(row, SECOND_KEY, secondKey);
         entries.set(row, VALUE, value);
         entries.setInt(row, TIME, time);
-        entries.setInt(row, DISTANCE_TO_PREVIOUS, (int) Math.min(capacity, sequence - buckets.get(bucket, 0)));
-        buckets.set(bucket, 0, sequence);
+        if (sequence % BATCH_SIZE == 0) {
+            linkLastBatch();
+        }
     }
 
     /** Returns the key's newest value, or {@link #ABSENT}. */
     public long find(long firstKey, long secondKey) {
-        long sequence = buckets.get(computeBucket(firstKey, secondKey), 0);
+        long lastLinked = lastSequence.get() - lastSequence.get() % BATCH_SIZE;
+        long chainStart = buckets.get(computeBucket(firstKey, secondKey), 0);
+        long sequence = lastSequence.get() > lastLinked ? lastSequence.get() : chainStart;
         while (sequence > evictedSequence.get()) {
             int row = getRow(sequence);
             if (entries.get(row, SECOND_KEY) == secondKey && entries.get(row, FIRST_KEY) == firstKey) {
                 return entries.get(row, VALUE);
             }
-            sequence -= entries.getInt(row, DISTANCE_TO_PREVIOUS);
+            if (sequence <= lastLinked) {
+                sequence -= entries.getInt(row, DISTANCE_TO_PREVIOUS);
+            } else {
+                sequence = sequence - 1 > lastLinked ? sequence - 1 : chainStart;
+            }
         }
         return ABSENT;
     }
@@ -87,6 +96,17 @@ public final class RecentTable {
         int row = getRow(evictedSequence.add(1));
         if (((row + 1) & (entries.getRowsPerPage() - 1)) == 0) {
             entries.discardPage(row);
+        }
+    }
+
+    private void linkLastBatch() {
+        for (long sequence = Math.max(lastSequence.get() - BATCH_SIZE, evictedSequence.get()) + 1;
+                sequence <= lastSequence.get();
+                sequence++) {
+            int row = getRow(sequence);
+            int bucket = computeBucket(entries.get(row, FIRST_KEY), entries.get(row, SECOND_KEY));
+            entries.setInt(row, DISTANCE_TO_PREVIOUS, (int) Math.min(capacity, sequence - buckets.get(bucket, 0)));
+            buckets.set(bucket, 0, sequence);
         }
     }
 

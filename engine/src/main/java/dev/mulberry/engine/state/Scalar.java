@@ -1,29 +1,26 @@
 package dev.mulberry.engine.state;
 
-/** One replicated {@code long}, initially 0. */
+/** One replicated {@code long}, initially 0. It is a plain field, which the store copies when it takes a snapshot. */
 public final class Scalar {
-    private final Table table;
-    private final int row;
+    private long value;
 
-    Scalar(Table table, int row) {
-        this.table = table;
-        this.row = row;
-    }
+    Scalar() {}
 
     public long get() {
-        return table.get(row, 0);
+        return value;
     }
 
     public int getInt() {
-        return (int) get();
+        return (int) value;
     }
 
-    public void set(long value) {
-        table.set(row, 0, value);
+    public void set(long newValue) {
+        value = newValue;
     }
 
     /** Adds {@code delta} and returns the new value. */
     public long add(long delta) {
-        return table.add(row, 0, delta);
+        value += delta;
+        return value;
     }
 }

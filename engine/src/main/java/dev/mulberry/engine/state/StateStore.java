@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class StateStore {
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
     private final List<Table> tables = new ArrayList<>();
-    private final Table scalars = createTable(1);
-    private int scalarCount;
+    private final List<Scalar> scalars = new ArrayList<>();
+    private final Table scalarValues = createTable(1);
 
     public Table createTable(int width) {
         Table table = new Table(width, openSnapshotCount);
@@ -23,10 +23,14 @@ public final class StateStore {
     }
 
     public Scalar createScalar() {
-        return new Scalar(scalars, scalarCount++);
+        scalars.add(new Scalar());
+        return scalars.getLast();
     }
 
     public StateSnapshot captureSnapshot() {
+        for (int row = 0; row < scalars.size(); row++) {
+            scalarValues.set(row, 0, scalars.get(row).get());
+        }
         long[][][] pages = new long[tables.size()][][];
         for (int index = 0; index < pages.length; index++) {
             pages[index] = tables.get(index).capturePages();
@@ -37,11 +41,14 @@ public final class StateStore {
     /** Replaces the content of every table with that of a snapshot. */
     public void restore(InputStream input) throws IOException {
         StateSnapshot.readTables(input, computeLayoutHash(), tables);
+        for (int row = 0; row < scalars.size(); row++) {
+            scalars.get(row).set(scalarValues.get(row, 0));
+        }
     }
 
     /** Catches a change of layout that was released without a new format version. */
     private int computeLayoutHash() {
-        int hash = scalarCount;
+        int hash = scalars.size();
         for (Table table : tables) {
             hash = 31 * hash + table.getPageLongs();
         }

@@ -25,13 +25,20 @@ public final class Treaps {
     }
 
     private final Table roots;
+    private final int rootColumn;
     private final Table rows;
     private final Columns columns;
     private final long[] zeroWeights;
     private final long[] weightChanges;
 
     public Treaps(StateStore store, Table rows, Columns columns) {
-        roots = store.createTable(1);
+        this(store.createTable(1), 0, rows, columns);
+    }
+
+    /** Keeps each tree's root in an int column of {@code roots}, which saves a cache miss if that row is read anyway. */
+    public Treaps(Table roots, int rootColumn, Table rows, Columns columns) {
+        this.roots = roots;
+        this.rootColumn = rootColumn;
         this.rows = rows;
         this.columns = columns;
         zeroWeights = new long[columns.weightCount];
@@ -214,7 +221,7 @@ public final class Treaps {
 
     private void setChild(int tree, int parent, int childColumn, int child) {
         if (parent == NO_ROW) {
-            roots.set(tree, 0, child);
+            roots.setInt(tree, rootColumn, child);
         } else {
             rows.setInt(parent, childColumn, child);
         }
@@ -233,7 +240,7 @@ public final class Treaps {
     }
 
     private int getRoot(int tree) {
-        return (int) roots.get(tree, 0);
+        return roots.getInt(tree, rootColumn);
     }
 
     private int getLeft(int row) {
