@@ -63,7 +63,7 @@ public final class ControlLoop implements Loop {
         this.loop = loop;
         this.host = host;
         this.group = new ControlGroup(host);
-        this.state = new ReferenceState(node.getSite(), node.getReferenceData());
+        this.state = new ReferenceState(node.getReferenceData());
         this.exchange = new ChangeExchange(node, loop, group, state);
         this.writer = new ChangeWriter(node.getSite(), loop, group, state, exchange);
         this.publisher = new ReferencePublisher(node, loop, state);

@@ -45,11 +45,9 @@ final class ReferenceState {
     private final Map<Long, Restriction> restrictionsByChangeId = new LinkedHashMap<>();
     private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
     private final LongHashSet retiredInstallationIds = new LongHashSet();
-    private final int ownSite;
     private ReferenceData data;
 
-    ReferenceState(int ownSite, ReferenceData initialData) {
-        this.ownSite = ownSite;
+    ReferenceState(ReferenceData initialData) {
         this.data = initialData;
     }
 
@@ -92,9 +90,12 @@ final class ReferenceState {
         return findKeys(sitesByInstallationId, site);
     }
 
-    /** Applies {@code change} unless it has been applied before. */
+    /**
+     * Applies {@code change} unless it has been applied before. A retired installation applies nothing after its retire
+     * order: later orders concern its replacement, and the next writer may reassign the ids that only it had assigned.
+     */
     void applyChange(Change change) {
-        if (!log.appendChange(change)) {
+        if (!log.appendChange(change) || data.isOwnInstallationRetired()) {
             return;
         }
         DirectBuffer buffer = change.getBuffer();
@@ -155,10 +156,6 @@ final class ReferenceState {
 
     private void advanceSiteState(SetSiteStateDecoder order) {
         int site = order.site();
-        if (site == ownSite && data.isOwnInstallationRetired()) {
-            // Later orders for this site concern its replacement.
-            return;
-        }
         SiteState state = new SiteState(order.incarnation(), order.retired() != 0);
         if (state.countTransitions() > data.getSiteState(site).countTransitions()) {
             data = data.withSiteState(site, state);
