@@ -5,8 +5,10 @@ import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.NodeStatus;
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,7 @@ final class StatusCommand extends SessionCommand {
     private boolean watch;
 
     @Override
-    int runSession(Session session) throws InterruptedException {
+    int runSession(Session session) throws IOException, InterruptedException {
         while (true) {
             String json = session.runOperatorCommand("status").join();
             ClusterStatus status = ControlJson.decodeValue(json, ClusterStatus.class);
@@ -37,7 +39,7 @@ final class StatusCommand extends SessionCommand {
                 getOutput().println(json);
             } else {
                 getOutput().print(watch && Ansi.AUTO.enabled() ? CLEAR_SCREEN : "");
-                printStatus(status);
+                printStatus(status, SiteLinkReport.parseStatus(json));
             }
             if (!watch || getOutput().checkError()) {
                 return status.problems().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -46,7 +48,7 @@ final class StatusCommand extends SessionCommand {
         }
     }
 
-    private void printStatus(ClusterStatus status) {
+    private void printStatus(ClusterStatus status, SiteLinkReport linkReport) {
         PrintWriter output = getOutput();
         output.printf(
                 "Venue %s, as seen by %s: %d instruments (%d halted), %d accounts (%d disabled)%s%n",
@@ -57,7 +59,11 @@ final class StatusCommand extends SessionCommand {
                 status.accountCount(),
                 status.disabledAccountCount(),
                 status.settings().isEmpty() ? "" : ", settings " + status.settings());
-        for (Table table : List.of(tabulateSites(status), tabulateNodes(status))) {
+        List<Table> tables = new ArrayList<>(List.of(tabulateSites(status), tabulateNodes(status)));
+        if (!linkReport.links().isEmpty()) {
+            tables.add(linkReport.tabulateLinks());
+        }
+        for (Table table : tables) {
             output.println();
             printTable(table);
         }

@@ -1,0 +1,210 @@
+package dev.mulberry.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses a real node as a dealer, a trader and an operator would: through the commands and the example programs. */
+@Timeout(180)
+class VenueSessionTest {
+    private static final String SECRET = "a-secret-for-the-test-accounts";
+
+    private record Result(int exitCode, String output, String errors) {}
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static String asDealer;
+    private static String asTrader;
+
+    @BeforeAll
+    static void startVenue() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
+                .siteCount(1)
+                .nodesPerSite(1)
+                .replicaCount(1)
+                .shardCount(2)
+                .nodeSetting("cores", "2")
+                .build());
+        cluster.waitUntilReady(Duration.ofMinutes(2));
+        runSuccessfully("instruments load "
+                + writeFile("instruments.csv", "symbol\nTRADED\nREPEATED\nHALTED\nLIMITED\nEXAMPLE\nEMPTY\n"));
+        runSuccessfully("accounts load "
+                + writeFile(
+                        "accounts.csv",
+                        "account,role,secret\nbank,dealer,%s\nfund,trader,%s\n".formatted(SECRET, SECRET)));
+        Path secretFile = writeFile("secret", SECRET);
+        asDealer = " --account bank --secret-file " + secretFile;
+        asTrader = " --account fund --secret-file " + secretFile;
+    }
+
+    @AfterAll
+    static void stopVenue() {
+        cluster.close();
+    }
+
+    @Test
+    void aPostingIsTradedAmendedAndCancelled() {
+        assertThat(runSuccessfully("post TRADED --side sell --price 99.5 --quantity 100 --request-id 1" + asDealer))
+                .contains("POSTED");
+        assertThat(runSuccessfully("order TRADED --side buy --price 100 --quantity 30 --json" + asTrader))
+                .contains("\"report\":\"FILL\",\"price\":99.5,\"quantity\":30");
+        assertThat(runSuccessfully("amend TRADED 1 --price 100 --quantity 80" + asDealer))
+                .contains("AMENDED");
+
+        assertThat(runSuccessfully("book TRADED --json" + asTrader))
+                .isEqualTo(
+                        "{\"side\":\"SELL\",\"price\":100,\"local_quantity\":50,\"venue_quantity\":50,\"postings\":1}\n");
+        assertThat(runSuccessfully("quota TRADED")).contains("bank", "50/0/0");
+        assertThat(runSuccessfully("cancel TRADED 1 --json" + asDealer)).contains("CANCELLED", "\"filled\":30");
+        assertThat(runSuccessfully("order TRADED --side buy --price 100 --quantity 1" + asTrader))
+                .contains("SOLD_OUT");
+        assertThat(runSuccessfully("history TRADED")).containsSubsequence("POSTED", "FILL", "CANCELLED");
+        assertThat(runSuccessfully("history digest")).hasLineCount(3);
+    }
+
+    @Test
+    void aRepeatedRequestIdRepeatsTheAnswerAndNotTheFill() {
+        runSuccessfully("post REPEATED --side sell --price 1 --quantity 100" + asDealer);
+        String order = "order REPEATED --side buy --price 1 --quantity 30 --request-id 7" + asTrader;
+
+        assertThat(runSuccessfully(order)).contains("FILL").isEqualTo(runSuccessfully(order));
+        assertThat(runSuccessfully("book REPEATED --json")).contains("\"venue_quantity\":70");
+        assertFails(order.replace("--quantity 30", "--quantity 31"), "REQUEST_ID_REUSED");
+    }
+
+    @Test
+    void aHaltLastsUntilItsResume() {
+        String post = "post HALTED --side buy --price 1 --quantity 1" + asDealer;
+        runSuccessfully("halt HALTED");
+
+        assertFails(post, "HALTED");
+        assertThat(runSuccessfully("status")).contains("(1 halted)", "No problems.");
+        runSuccessfully("resume HALTED");
+        runSuccessfully(post);
+    }
+
+    @Test
+    void anAccountIsCreatedRotatedLimitedAndDisabled() throws IOException {
+        String load = "accounts load " + writeFile("new.csv", "New accounts\n\nAccount;Role\r\ninsurer;Trader\r\n");
+        Path generatedFile = directory.resolve("generated.csv");
+        Path rotatedFile = directory.resolve("rotated");
+        String order = "order LIMITED --side buy --price 1 --quantity 10 --account insurer --secret-file ";
+        assertFails(load, "--secrets-output");
+        runSuccessfully(load + " --secrets-output " + generatedFile);
+        Path firstFile = writeFile(
+                "first", ReferenceFiles.readAccounts(generatedFile).getFirst().secret());
+        runSuccessfully(order + firstFile);
+
+        runSuccessfully("accounts rotate insurer --secret-output " + rotatedFile);
+        runSuccessfully("accounts load " + generatedFile);
+        assertFails(order + firstFile, "AUTHENTICATION_FAILED");
+
+        runSuccessfully("accounts disable insurer");
+        assertFails(order + rotatedFile, "ACCOUNT_DISABLED");
+        runSuccessfully("accounts enable insurer");
+        runSuccessfully("accounts limit insurer --max-quantity 9");
+        assertFails(order + rotatedFile, "QUANTITY_LIMIT");
+    }
+
+    @Test
+    void badInputIsRefusedWithItsCause() throws IOException {
+        assertFails("book MISSING", "MISSING");
+        assertFails("order EMPTY --side buy --price 0.000000001 --quantity 1" + asTrader, "more than 8 decimals");
+        assertFails("order EMPTY --side buy --price 1 --quantity -5" + asTrader, "INVALID_QUANTITY");
+        assertFails("post EMPTY --side buy --price 1 --quantity 5" + asTrader, "only a dealer");
+        assertFails("amend EMPTY 1 --price 2 --quantity 0" + asDealer, "cancel it");
+        assertFails("halt --all" + asDealer, "NOT_PERMITTED");
+        assertFails("halt", "INSTRUMENT or --all");
+        assertFails("accounts disable operator", "cluster configuration");
+        assertFails("policy policy=unknown", "is not one of");
+        assertFails(
+                "instruments load " + writeFile("long.csv", "symbol\nVALID\nA-SYMBOL-THAT-IS-TOO-LONG\n"), "line 3");
+        assertThat(runSuccessfully("instruments list")).contains("EMPTY").doesNotContain("VALID");
+    }
+
+    @Test
+    void theJavaExampleBuys() throws Exception {
+        assertExampleBuys(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--class-path",
+                System.getProperty("java.class.path"),
+                "../examples/BuyBond.java");
+    }
+
+    @Test
+    void thePythonExampleBuys() throws Exception {
+        assumeTrue(
+                Pattern.compile(":")
+                        .splitAsStream(System.getenv("PATH"))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "python3"))),
+                "python3 is not installed");
+        assertExampleBuys("python3", "../examples/buy_bond.py");
+    }
+
+    private static void assertExampleBuys(String... launcher) throws Exception {
+        runSuccessfully("post EXAMPLE --side sell --price 99.875 --quantity 25" + asDealer);
+        InetSocketAddress address =
+                cluster.getConfiguration().getClientAddresses(0).getFirst();
+        ProcessBuilder builder = new ProcessBuilder(launcher).redirectErrorStream(true);
+        builder.command()
+                .addAll(List.of(
+                        address.getHostString(),
+                        Integer.toString(address.getPort()),
+                        cluster.getConfiguration().getAuthorityCertificateFile().toString(),
+                        "fund",
+                        "EXAMPLE",
+                        "100",
+                        "25"));
+        builder.environment().put("MULBERRY_SECRET", SECRET);
+        Process process = builder.start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("filled 25 at 99.875");
+        assertThat(process.waitFor()).isZero();
+    }
+
+    private static Path writeFile(String name, String content) throws IOException {
+        return Files.writeString(directory.resolve(name), content);
+    }
+
+    private static String runSuccessfully(String commandLine) {
+        Result result = runCommand(commandLine);
+        assertThat(result.exitCode()).as("%s: %s", commandLine, result).isZero();
+        return result.output();
+    }
+
+    private static void assertFails(String commandLine, String expectedCause) {
+        Result result = runCommand(commandLine);
+        assertThat(result.exitCode()).as("%s: %s", commandLine, result).isNotZero();
+        assertThat(result.errors()).contains(expectedCause);
+    }
+
+    private static Result runCommand(String commandLine) {
+        StringWriter output = new StringWriter();
+        StringWriter errors = new StringWriter();
+        int exitCode = MulberryCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute((commandLine + " --config " + cluster.getConfigurationFile()).split(" ", -1));
+        return new Result(exitCode, output.toString(), errors.toString());
+    }
+}
