@@ -1,5 +1,6 @@
 package dev.mulberry.server;
 
+import dev.mulberry.client.transport.Sockets;
 import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
@@ -11,7 +12,6 @@ import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.network.ClientListener;
 import dev.mulberry.server.network.PeerNetwork;
-import dev.mulberry.server.network.Sockets;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
 import java.io.IOException;

@@ -48,8 +48,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final BackgroundQueue backgroundQueue;
     private final BackgroundQueue snapshotQueue;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    private final Queue<PendingOutput> peerOutputs = new ArrayDeque<>();
-    private final Queue<PendingOutput> clientOutputs = new ArrayDeque<>();
+    private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
     private @Nullable Loop loop;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
@@ -167,12 +166,19 @@ public final class LoopThread implements LoopContext, Transport {
         return running;
     }
 
-    public void schedulePeerFlush(PendingOutput output) {
-        peerOutputs.add(output);
+    /** Runs {@code flush} in the next {@link #flushOutputs}, at the latest at the end of this iteration. */
+    public void scheduleFlush(Runnable flush) {
+        pendingFlushes.add(flush);
     }
 
-    public void scheduleClientFlush(PendingOutput output) {
-        clientOutputs.add(output);
+    /** Wakes the loops and writes to the peers that were sent to. */
+    public void flushOutputs() {
+        for (; loopsToWake != 0; loopsToWake &= loopsToWake - 1) {
+            group.getThreads().get(Long.numberOfTrailingZeros(loopsToWake)).wake();
+        }
+        for (Runnable flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
+            flush.run();
+        }
     }
 
     /** Stops the loop without sending what it has produced. Netty would only log an exception from a handler. */
@@ -249,20 +255,5 @@ public final class LoopThread implements LoopContext, Transport {
         return deadlineNanos <= nowNanos || !inbox.isEmpty()
                 ? NO_WAIT
                 : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
-    }
-
-    /** Clients come last: a write to a loop advances many requests, and a write to a client only one. */
-    private void flushOutputs() {
-        for (; loopsToWake != 0; loopsToWake &= loopsToWake - 1) {
-            group.getThreads().get(Long.numberOfTrailingZeros(loopsToWake)).wake();
-        }
-        flushOutputs(peerOutputs);
-        flushOutputs(clientOutputs);
-    }
-
-    private static void flushOutputs(Queue<PendingOutput> outputs) {
-        for (PendingOutput output = outputs.poll(); output != null; output = outputs.poll()) {
-            output.flushOutput();
-        }
     }
 }

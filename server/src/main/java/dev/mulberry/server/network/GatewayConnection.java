@@ -14,34 +14,33 @@ final class GatewayConnection extends LoopConnection implements ClientConnection
     private @Nullable ClientConnectionListener listener;
 
     GatewayConnection(Channel channel, LoopThread thread) {
-        super(channel, thread, 0);
+        super(channel, thread);
     }
 
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
-        if (isOpen()) {
-            claimOutput(length).putBytes(0, buffer, offset, length);
-        }
+        // Other loops come first: a write to one of them advances many requests, and this write only one.
+        thread.flushOutputs();
+        writeBytes(buffer, offset, length);
     }
 
     @Override
-    void onOpened() {
+    public long getUnsentBytes() {
+        return getQueuedBytes();
+    }
+
+    @Override
+    void attachToLoop() {
         listener = ((ClientAcceptor) thread.getLoop()).acceptConnection(this);
     }
 
     @Override
-    int onInput(DirectBuffer input) {
-        Objects.requireNonNull(listener).onBytesReceived(input, 0, input.capacity());
-        return input.capacity();
+    void deliverInput(DirectBuffer buffer, int offset, int length) {
+        Objects.requireNonNull(listener).onBytesReceived(buffer, offset, length);
     }
 
     @Override
-    void onClosed() {
+    void detachFromLoop() {
         Objects.requireNonNull(listener).onClosed();
-    }
-
-    @Override
-    void scheduleFlush() {
-        thread.scheduleClientFlush(this);
     }
 }

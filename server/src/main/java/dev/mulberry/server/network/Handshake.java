@@ -11,12 +11,12 @@ import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first phase of a connection, on a handshake thread. It ends, exactly once, in {@link #onFailure} or by moving the
- * channel to a loop. Bytes that arrive during the move wait in this decoder, and Netty passes them on when it is
- * removed.
+ * channel to a loop. Bytes that arrive during the move wait in this decoder.
  */
 abstract class Handshake extends ByteToMessageDecoder {
     private static final int TIMEOUT_SECONDS = 10;
@@ -97,8 +97,12 @@ abstract class Handshake extends ByteToMessageDecoder {
     private void attach(Channel channel, LoopConnection connection) {
         if (channel.isActive()
                 && connection.thread.getEventLoop().register(channel).isSuccess()) {
-            connection.onOpened();
-            channel.pipeline().addLast(connection).remove(this);
+            connection.attachToLoop();
+            byte[] earlyBytes = new byte[internalBuffer().readableBytes()];
+            internalBuffer().readBytes(earlyBytes);
+            channel.pipeline().remove(this);
+            connection.onBytesReceived(new UnsafeBuffer(earlyBytes), 0, earlyBytes.length);
+            connection.replaceTlsHandler();
         } else {
             onFailure(channel, new ClosedChannelException());
         }

@@ -1,5 +1,6 @@
 package dev.mulberry.server.network;
 
+import dev.mulberry.client.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -52,7 +53,7 @@ public final class HandshakeGroup implements AutoCloseable {
         return (InetSocketAddress) bound.channel().localAddress();
     }
 
-    void connect(InetSocketAddress address, SslContext tls, Handshake handshake) {
+    synchronized void connect(InetSocketAddress address, SslContext tls, Handshake handshake) {
         if (threads.isShuttingDown()) {
             return;
         }
@@ -71,7 +72,7 @@ public final class HandshakeGroup implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         var _ = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 

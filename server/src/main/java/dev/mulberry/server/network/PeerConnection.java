@@ -6,16 +6,19 @@ import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connection between one loop of this node and one loop of another, used in both directions. */
 final class PeerConnection extends LoopConnection implements PeerFrames.Handler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
+    private static final DirectBuffer KEEPALIVE = new UnsafeBuffer(new byte[0]);
 
-    /** The largest TLS record. */
-    private static final int INITIAL_OUTPUT_BYTES = 16 << 10;
+    /** A larger batch would save no system call, so it is written before the iteration ends. */
+    private static final int MAX_BATCH_BYTES = 56 << 10;
 
     // Counted in checks instead of time, so that a node that was itself paused does not blame its peers.
     private static final int KEEPALIVE_CHECK_COUNT = 4;
@@ -26,6 +29,14 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     private final LoopCounts remoteLoopCounts;
     private final boolean outbound;
     private final LongAdder sentBytes;
+    private final Runnable flush = this::flushOutput;
+    private final MutableDirectBuffer output = new ExpandableArrayBuffer();
+    private int outputLength;
+
+    /** The start of a frame whose end has not arrived. */
+    private final MutableDirectBuffer partialInput = new ExpandableArrayBuffer();
+
+    private int partialLength;
     private int checksSinceRead;
     private int checksSinceWrite;
 
@@ -35,7 +46,7 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
             int remoteAddress,
             LoopCounts remoteLoopCounts,
             boolean outbound) {
-        super(channel, transport.getThread(), INITIAL_OUTPUT_BYTES);
+        super(channel, transport.getThread());
         this.transport = transport;
         this.remoteAddress = remoteAddress;
         this.remoteLoopCounts = remoteLoopCounts;
@@ -50,10 +61,15 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     void sendMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
-        MutableDirectBuffer frame = claimOutput(PeerFrames.HEADER_BYTES + length);
-        PeerFrames.writeHeader(frame, 0, source, destination, length);
-        frame.putBytes(PeerFrames.HEADER_BYTES, buffer, offset, length);
-        sentBytes.add(frame.capacity());
+        if (outputLength == 0) {
+            thread.scheduleFlush(flush);
+        }
+        PeerFrames.writeHeader(output, outputLength, source, destination, length);
+        output.putBytes(outputLength + PeerFrames.HEADER_BYTES, buffer, offset, length);
+        outputLength += PeerFrames.HEADER_BYTES + length;
+        if (outputLength >= MAX_BATCH_BYTES) {
+            flushOutput();
+        }
     }
 
     /** Sends a keepalive if the connection is idle, and closes it if nothing arrives, as on a link that is cut. */
@@ -61,8 +77,8 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         if (++checksSinceRead == TIMEOUT_CHECK_COUNT) {
             transport.getCounters().getCounter("peer_connections_timed_out").increment();
             close();
-        } else if (++checksSinceWrite >= KEEPALIVE_CHECK_COUNT && isOpen()) {
-            PeerFrames.writeHeader(claimOutput(PeerFrames.HEADER_BYTES), 0, 0, 0, 0);
+        } else if (++checksSinceWrite >= KEEPALIVE_CHECK_COUNT) {
+            sendMessage(thread.getAddress(), remoteAddress, KEEPALIVE, 0, 0);
         }
     }
 
@@ -77,31 +93,45 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     @Override
-    void onOpened() {
+    void attachToLoop() {
         transport.setLoopCounts(Address.getNodeId(remoteAddress), remoteLoopCounts);
         transport.getLink(remoteAddress).addConnection(this);
     }
 
     @Override
-    int onInput(DirectBuffer input) {
+    void deliverInput(DirectBuffer buffer, int offset, int length) {
         checksSinceRead = 0;
         try {
-            return PeerFrames.readFrames(input, this);
+            if (partialLength == 0) {
+                readFrames(buffer, offset, offset + length);
+            } else {
+                partialInput.putBytes(partialLength, buffer, offset, length);
+                readFrames(partialInput, 0, partialLength + length);
+            }
         } catch (ProtocolException e) {
             LOGGER.warn("closing the connection with {}: {}", Address.formatAddress(remoteAddress), e.getMessage());
             close();
-            return input.capacity();
         }
     }
 
     @Override
-    void onClosed() {
+    void detachFromLoop() {
         transport.getLink(remoteAddress).removeConnection(this);
     }
 
-    @Override
-    void scheduleFlush() {
+    private void readFrames(DirectBuffer buffer, int start, int end) throws ProtocolException {
+        int partialStart = PeerFrames.readFrames(buffer, start, end, this);
+        boolean alreadyStored = partialLength > 0 && partialStart == start;
+        partialLength = end - partialStart;
+        if (partialLength > 0 && !alreadyStored) {
+            partialInput.putBytes(0, buffer, partialStart, partialLength);
+        }
+    }
+
+    private void flushOutput() {
+        writeBytes(output, 0, outputLength);
+        sentBytes.add(outputLength);
+        outputLength = 0;
         checksSinceWrite = 0;
-        thread.schedulePeerFlush(this);
     }
 }

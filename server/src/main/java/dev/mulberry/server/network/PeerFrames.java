@@ -33,10 +33,10 @@ final class PeerFrames {
         target.putShort(offset + DESTINATION_OFFSET, (short) Address.getEndpoint(destination), LITTLE_ENDIAN);
     }
 
-    /** Handles the complete frames at the start of {@code input}, and returns their total length. */
-    static int readFrames(DirectBuffer input, Handler handler) throws ProtocolException {
-        int offset = 0;
-        while (input.capacity() - offset >= HEADER_BYTES) {
+    /** Handles the complete frames from {@code start} to {@code end}, and returns the offset after the last. */
+    static int readFrames(DirectBuffer input, int start, int end, Handler handler) throws ProtocolException {
+        int offset = start;
+        while (end - offset >= HEADER_BYTES) {
             int length = input.getInt(offset, LITTLE_ENDIAN);
             int source = Short.toUnsignedInt(input.getShort(offset + SOURCE_OFFSET, LITTLE_ENDIAN));
             int destination = Short.toUnsignedInt(input.getShort(offset + DESTINATION_OFFSET, LITTLE_ENDIAN));
@@ -47,7 +47,7 @@ final class PeerFrames {
                 throw new ProtocolException(
                         "invalid frame header: length=" + length + " source=" + source + " destination=" + destination);
             }
-            if (length > input.capacity() - offset - HEADER_BYTES) {
+            if (length > end - offset - HEADER_BYTES) {
                 break;
             }
             if (length > 0) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,20 @@ class NetworkTest {
             }
         }
         assertThat(a1.clientClosed.get()).isTrue();
+    }
+
+    @Test
+    void keepsTheOrderOfBytesThatWaitedForASlowClientAcrossAKeyUpdate() throws Exception {
+        RecordingNode a1 = startNode("a1", 1);
+        byte[] bytes = new byte[24 << 20];
+        new Random(2).nextBytes(bytes);
+        try (SSLSocket socket = (SSLSocket) connect(a1.clientAddress, SslContextBuilder.forClient())) {
+            socket.getOutputStream().write(bytes, 0, bytes.length / 2);
+            socket.startHandshake();
+            socket.getOutputStream().write(bytes, bytes.length / 2, bytes.length / 2);
+
+            assertThat(socket.getInputStream().readNBytes(bytes.length)).isEqualTo(bytes);
+        }
     }
 
     private RecordingNode startNode(String name, int shardLoopCount) throws IOException {

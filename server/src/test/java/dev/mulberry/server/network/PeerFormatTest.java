@@ -26,8 +26,8 @@ class PeerFormatTest {
             List<Integer> lengths = new ArrayList<>();
             PeerFrames.Handler handler = (_, _, _, _, length) -> lengths.add(length);
 
-            int consumed = PeerFrames.readFrames(new UnsafeBuffer(stream, 0, split), handler);
-            consumed += PeerFrames.readFrames(new UnsafeBuffer(stream, consumed, stream.length - consumed), handler);
+            int consumed = PeerFrames.readFrames(new UnsafeBuffer(stream), 0, split, handler);
+            consumed = PeerFrames.readFrames(new UnsafeBuffer(stream), consumed, stream.length, handler);
 
             assertThat(consumed).isEqualTo(stream.length);
             assertThat(lengths).containsExactly(5, 20, 7);
@@ -39,7 +39,7 @@ class PeerFormatTest {
         UnsafeBuffer header = new UnsafeBuffer(new byte[PeerFrames.HEADER_BYTES]);
         PeerFrames.writeHeader(header, 0, 0, 0, Transport.MAX_MESSAGE_BYTES + 1);
 
-        assertThatThrownBy(() -> PeerFrames.readFrames(header, (_, _, _, _, _) -> {}))
+        assertThatThrownBy(() -> PeerFrames.readFrames(header, 0, header.capacity(), (_, _, _, _, _) -> {}))
                 .isInstanceOf(ProtocolException.class);
     }
 
@@ -51,11 +51,12 @@ class PeerFormatTest {
             byte[] stream = encodeFrames();
             random.ints(2, 0, stream.length).forEach(index -> stream[index] = (byte) random.nextInt());
             try {
-                PeerFrames.readFrames(new UnsafeBuffer(stream), (source, destination, _, offset, length) -> {
-                    assertThat(Address.getRole(source)).isNotNull();
-                    assertThat(Address.getRole(destination)).isNotNull();
-                    assertThat(length).isBetween(1, stream.length - offset);
-                });
+                PeerFrames.readFrames(
+                        new UnsafeBuffer(stream), 0, stream.length, (source, destination, _, offset, length) -> {
+                            assertThat(Address.getRole(source)).isNotNull();
+                            assertThat(Address.getRole(destination)).isNotNull();
+                            assertThat(length).isBetween(1, stream.length - offset);
+                        });
             } catch (ProtocolException _) {
                 rejectedCount++;
             }

@@ -1,5 +1,6 @@
 package dev.mulberry.server.network;
 
+import dev.mulberry.client.transport.Sockets;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.ClientConnection;
 import dev.mulberry.node.gateway.ClientConnectionListener;

@@ -1,4 +1,4 @@
-package dev.mulberry.server.network;
+package dev.mulberry.client.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
@@ -19,11 +19,11 @@ public final class Sockets {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static Class<? extends ServerChannel> getServerChannelType() {
+    public static Class<? extends ServerChannel> getServerChannelType() {
         return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
-    static Class<? extends Channel> getChannelType() {
+    public static Class<? extends Channel> getChannelType() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 }
