@@ -14,6 +14,7 @@ import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.server.network.HandshakeGroup;
 import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.server.warmup.WarmUp;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.file.LocalFileSystem;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class ServerProcess {
     private final ClusterConfiguration cluster;
     private final NodeConfiguration configuration;
     private final ClusterFileWatcher watcher;
+    private boolean bootstrapped;
     private volatile Readiness readiness = Readiness.notReady("reading the data directory");
 
     public ServerProcess(Path clusterFile, String nodeName) {
@@ -72,6 +74,7 @@ public final class ServerProcess {
                     cluster.topology(),
                     configuration.resources().getNodeSettings());
         }
+        bootstrapped = true;
     }
 
     /** Runs the node until the process ends. */
@@ -82,21 +85,20 @@ public final class ServerProcess {
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
                 HandshakeGroup handshakes =
                         new HandshakeGroup(configuration.resources().getHandshakeThreadCount())) {
-            FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
-            NodeServer server = startServer(
-                    fileSystem,
-                    new ServerEnvironment(
-                            timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
+            NodeServer server = startServer(new ServerEnvironment(
+                    timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(server.getNode()), "shutdown"));
+            Thread warmUp = Thread.ofPlatform().name("warm-up").start(() -> warmUp(server.getNode(), timeSource));
             while (true) {
-                checkNode(server.getNode(), fileSystem);
+                checkNode(server.getNode(), warmUp.isAlive());
                 Thread.sleep(CHECK_INTERVAL);
             }
         }
     }
 
-    private NodeServer startServer(FileSystem fileSystem, ServerEnvironment environment) throws IOException {
+    private NodeServer startServer(ServerEnvironment environment) throws IOException {
+        FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
         NodeConfig config = new NodeConfig(
                 configuration.nodeId(),
                 cluster.topology(),
@@ -108,16 +110,26 @@ public final class ServerProcess {
                 new InetSocketAddress(bindHost, configuration.addresses().peerPort()));
         server.listenForClients(
                 new InetSocketAddress(bindHost, configuration.addresses().clientPort()));
+        // In a new cluster every node is cold, and deferring to the first warm one would only move leaders twice.
+        server.getNode().getContext().setWarmingUp(!bootstrapped);
         server.startThreads();
         return server;
     }
 
-    private void checkNode(Node node, FileSystem fileSystem) throws IOException {
-        DiskSpaceMonitor.checkSpace(fileSystem, node.getContext());
+    private void warmUp(Node node, TimeSource timeSource) {
+        Duration maxDuration = configuration.resources().maxWarmUpTime();
+        if (maxDuration.isPositive()) {
+            WarmUp.runWarmUp(maxDuration, configuration.dataDirectory().resolve("warm-up"), timeSource);
+        }
+        node.getContext().setWarmingUp(false);
+    }
+
+    private void checkNode(Node node, boolean warmingUp) {
+
         if (watcher.reloadFile()) {
             node.getContext().setTopology(watcher.getTopology());
         }
-        Readiness current = Readiness.evaluateNode(node);
+        Readiness current = warmingUp ? Readiness.notReady("warming up") : Readiness.evaluateNode(node);
         if (current.ready() != readiness.ready()) {
             LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());
         }

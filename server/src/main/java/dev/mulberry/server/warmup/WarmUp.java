@@ -1,0 +1,79 @@
+package dev.mulberry.server.warmup;
+
+import dev.mulberry.clock.TimeSource;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.agrona.IoUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Trades on a {@link ThrowawayCluster} until the JIT compiler has little left to do.
+ *
+ * <p>A market opens at its peak rate, which interpreted code cannot hold. The compiler also omits every branch that it
+ * has not seen taken, and discards the compiled method when one is. So the warm-up runs the whole production stack
+ * instead of a model of it, and starts and stops one short-lived cluster first: otherwise stopping the last one would
+ * discard the loops' code just before it is needed.
+ */
+public final class WarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** The warm-up ends after an interval with less compilation than this. */
+    private static final long SETTLED_COMPILATION_MILLIS = 150;
+
+    private WarmUp() {}
+
+    /**
+     * Blocks for about {@code maxDuration} at most. A failure is only logged, because a cold node is slow but correct.
+     *
+     * @param scratchDirectory receives the throwaway credentials, and is deleted
+     * @param timeSource the node's own, because compiled code is specific to the classes that it has seen
+     */
+    public static void runWarmUp(Duration maxDuration, Path scratchDirectory, TimeSource timeSource) {
+        long startNanos = System.nanoTime();
+        try {
+            IoUtil.delete(scratchDirectory.toFile(), false);
+            ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(scratchDirectory);
+            runRound(configuration, timeSource, startNanos);
+            long reportCount = runRound(configuration, timeSource, startNanos + maxDuration.toNanos());
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            LOGGER.info("warmed up in {} ms with {} execution reports", elapsedMillis, reportCount);
+        } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+            LOGGER.warn("the warm-up failed, so the first orders will be slow", e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            IoUtil.delete(scratchDirectory.toFile(), true);
+        }
+        // Returns the throwaway nodes' direct memory, and lets the market open on an empty young generation.
+        System.gc();
+    }
+
+    /** Trades for at least one interval, and returns the number of execution reports received. */
+    static long runRound(ClusterConfiguration configuration, TimeSource timeSource, long deadlineNanos)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        ThrowawayCluster cluster = new ThrowawayCluster(configuration);
+        try (WarmUpTraffic traffic = new WarmUpTraffic(configuration)) {
+            cluster.startNodes(timeSource);
+            traffic.openSessions(cluster::getClientAddresses);
+            long previousMillis;
+            do {
+                previousMillis = compiler.getTotalCompilationTime();
+                traffic.sendRequests(INTERVAL);
+            } while (compiler.getTotalCompilationTime() - previousMillis > SETTLED_COMPILATION_MILLIS
+                    && System.nanoTime() - deadlineNanos < 0);
+            return traffic.getReportCount();
+        } finally {
+            cluster.stopNodes();
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package dev.mulberry.server.warmup;
+
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Dealers and traders at three sites, whose random requests reach every kind of answer. Used by one thread. */
+final class WarmUpTraffic implements AutoCloseable {
+    private static final int SITE_COUNT = 3;
+    private static final int INSTRUMENT_COUNT = 600;
+    private static final int DEALER_COUNT = 9;
+    private static final int TRADER_COUNT = 150;
+    private static final int MAX_POSTING_COUNT = 4000;
+    private static final long BASE_PRICE = Prices.parse("100");
+    private static final long PRICE_STEP = Prices.parse("0.01");
+    private static final int MAX_BURST_REQUESTS = 64;
+    private static final long BURST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final int TIMEOUT_SECONDS = 20;
+
+    private record Posting(int dealerIndex, int site, Post post) {}
+
+    private final MulberryClient client;
+    private final String secret;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final AtomicLong reportCount = new AtomicLong();
+    private final List<Posting> postings = new ArrayList<>();
+    private final SessionListener listener = new SessionListener() {
+        @Override
+        public void onEncodedReport(ExecutionReportDecoder report) {
+            reportCount.incrementAndGet();
+        }
+    };
+
+    private List<Instrument> instruments = List.of();
+    private List<Session> traders = List.of();
+
+    /** A session for each dealer at each site. */
+    private List<Session> dealers = List.of();
+
+    private long requestId;
+
+    WarmUpTraffic(ClusterConfiguration configuration) throws IOException {
+        client = MulberryClient.create(configuration.getAuthorityCertificateFile());
+        secret = configuration.readOperatorSecret();
+    }
+
+    long getReportCount() {
+        return reportCount.get();
+    }
+
+    /** Creates the instruments and accounts, and logs on. */
+    void openSessions(IntFunction<List<InetSocketAddress>> addressesBySite)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        Session operator = awaitResult(client.connect(addressesBySite.apply(0), SessionOptions.of("operator", secret)));
+        Administration administration = new Administration(operator);
+        awaitResult(administration.loadInstruments(IntStream.range(0, INSTRUMENT_COUNT)
+                .mapToObj(index -> "BOND" + index)
+                .toList()));
+        List<AccountDefinition> accounts = IntStream.range(0, DEALER_COUNT + TRADER_COUNT)
+                .mapToObj(index -> new AccountDefinition(
+                        "account-" + index, index < DEALER_COUNT ? AccountRole.DEALER : AccountRole.TRADER, secret))
+                .toList();
+        awaitResult(administration.loadAccounts(accounts));
+        instruments = awaitResult(operator.listInstruments());
+
+        int dealerSessionCount = DEALER_COUNT * SITE_COUNT;
+        List<CompletableFuture<Session>> logons = new ArrayList<>();
+        for (int index = 0; index < dealerSessionCount + TRADER_COUNT; index++) {
+            int accountIndex =
+                    index < dealerSessionCount ? index / SITE_COUNT : index - dealerSessionCount + DEALER_COUNT;
+            SessionOptions options = SessionOptions.of(
+                            accounts.get(accountIndex).name(), secret)
+                    .withStandbyConnection(index < dealerSessionCount)
+                    .withHeartbeatInterval(Duration.ofSeconds(1));
+            logons.add(client.connect(addressesBySite.apply(index % SITE_COUNT), options, listener));
+        }
+        List<Session> sessions = new ArrayList<>();
+        for (CompletableFuture<Session> logon : logons) {
+            sessions.add(awaitResult(logon));
+        }
+        dealers = sessions.subList(0, dealerSessionCount);
+        traders = sessions.subList(dealerSessionCount, sessions.size());
+    }
+
+    /** Sends bursts of random size. A burst is skipped while no report arrives, so a slow machine is not flooded. */
+    void sendRequests(Duration duration) {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        long previousReportCount = -1;
+        while (System.nanoTime() - endNanos < 0) {
+            if (reportCount.get() != previousReportCount) {
+                previousReportCount = reportCount.get();
+                for (int remaining = random.nextInt(MAX_BURST_REQUESTS); remaining >= 0; remaining--) {
+                    sendRequest();
+                }
+            }
+            LockSupport.parkNanos(random.nextLong(2 * BURST_INTERVAL_NANOS));
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private void sendRequest() {
+        int kind = random.nextInt(100);
+        if (kind < 20 || postings.isEmpty()) {
+            sendPost();
+        } else if (kind < 40) {
+            sendAmend(postings.get(random.nextInt(postings.size())));
+        } else {
+            sendOrder();
+        }
+    }
+
+    private void sendPost() {
+        Instrument instrument = pickInstrument();
+        long quantity = pickQuantity(2000);
+        Post post = random.nextBoolean()
+                ? Post.offer(++requestId, instrument, pickPrice(), quantity)
+                : Post.bid(++requestId, instrument, pickPrice(), quantity);
+        Posting posting = new Posting(
+                random.nextInt(DEALER_COUNT),
+                random.nextInt(SITE_COUNT),
+                isChosen(10) ? post.withMinQuantity(pickQuantity(quantity)) : post);
+        dealers.get(posting.dealerIndex * SITE_COUNT + posting.site).send(posting.post);
+        if (postings.isEmpty() || random.nextInt(MAX_POSTING_COUNT) >= postings.size()) {
+            postings.add(posting);
+            return;
+        }
+        Posting replaced = postings.set(random.nextInt(postings.size()), posting);
+        pickSession(replaced)
+                .send(
+                        isChosen(2)
+                                ? new MassCancel(++requestId, replaced.post.instrument())
+                                : Cancel.of(++requestId, replaced.post));
+    }
+
+    private void sendAmend(Posting posting) {
+        pickSession(posting)
+                .send(
+                        isChosen(80)
+                                ? Amend.ofPrice(++requestId, posting.post, pickPrice())
+                                : Amend.ofQuantity(++requestId, posting.post, pickQuantity(2000)));
+    }
+
+    private void sendOrder() {
+        // Most demand is at one site, which changes, so that quota runs short and moves.
+        int site = isChosen(50) ? (int) (requestId / 5000 % SITE_COUNT) : random.nextInt(SITE_COUNT);
+        Session trader = traders.get(random.nextInt(TRADER_COUNT / SITE_COUNT) * SITE_COUNT + site);
+        long quantity = pickQuantity(isChosen(10) ? 2000 : 100);
+        Order order = isChosen(70)
+                ? Order.buy(++requestId, pickInstrument(), pickPrice(), quantity)
+                : Order.sell(++requestId, pickInstrument(), pickPrice(), quantity);
+        switch (random.nextInt(25)) {
+            case 0 -> trader.send(order.withTimeInForce(TimeInForce.FOK));
+            case 1 -> trader.send(order.withMinQuantity(pickQuantity(quantity)));
+            case 2 -> trader.send(order.withQuotaWait(Duration.ofMillis(random.nextInt(3))));
+            case 3 -> {
+                trader.send(order.withTimeInForce(TimeInForce.DAY));
+                if (isChosen(80)) {
+                    trader.send(Cancel.of(++requestId, order));
+                }
+            }
+            default -> trader.send(order);
+        }
+    }
+
+    private Session pickSession(Posting posting) {
+        return dealers.get(
+                posting.dealerIndex * SITE_COUNT + (isChosen(90) ? posting.site : random.nextInt(SITE_COUNT)));
+    }
+
+    private Instrument pickInstrument() {
+        return instruments.get((int) pickQuantity(INSTRUMENT_COUNT) - 1);
+    }
+
+    private long pickPrice() {
+        return BASE_PRICE + PRICE_STEP * random.nextInt(5);
+    }
+
+    /** Returns a number from 1 to {@code maximum} whose logarithm is uniform. */
+    private long pickQuantity(long maximum) {
+        return (long) Math.pow((double) maximum, random.nextDouble());
+    }
+
+    private boolean isChosen(int percent) {
+        return random.nextInt(100) < percent;
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return future.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+}

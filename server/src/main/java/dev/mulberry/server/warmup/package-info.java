@@ -1,0 +1,2 @@
+/** Compiles the order path before the first real order arrives. */
+package dev.mulberry.server.warmup;

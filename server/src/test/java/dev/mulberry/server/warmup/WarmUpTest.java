@@ -1,0 +1,25 @@
+package dev.mulberry.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.server.SystemTimeSource;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarmUpTest {
+    @Test
+    @Timeout(120)
+    void tradesOnNineNodesInThisProcessAndStopsTheirThreads(@TempDir Path directory) throws Exception {
+        ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(directory);
+
+        long reportCount = WarmUp.runRound(configuration, new SystemTimeSource(), System.nanoTime());
+
+        assertThat(reportCount).isPositive();
+        assertThat(Thread.getAllStackTraces().keySet())
+                .extracting(Thread::getName)
+                .doesNotContain("log-writer", "c3/shard-0");
+    }
+}
