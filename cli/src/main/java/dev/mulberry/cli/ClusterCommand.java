@@ -8,14 +8,13 @@ import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.testbed.cluster.ClusterSupervisor;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import dev.mulberry.testbed.venue.ExampleVenue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -31,37 +30,6 @@ final class ClusterCommand {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** The options of {@code cluster start}. */
-    static final class StartOptions {
-        @Option(names = "--sites", description = "1 or 3. Default: ${DEFAULT-VALUE}.")
-        private int siteCount = 3;
-
-        @Option(names = "--nodes-per-site", description = "Default: ${DEFAULT-VALUE}.")
-        private int nodesPerSite = 3;
-
-        @Option(names = "--shards", description = "1 to 64. Default: ${DEFAULT-VALUE}.")
-        private int shardCount = 64;
-
-        @Option(names = "--base-port", description = "The first of five ports per node. Default: free ports.")
-        private int basePort;
-
-        @Option(names = "--node-setting", paramLabel = "KEY=VALUE", description = "A setting of all nodes: cores=2.")
-        private Map<String, String> nodeSettings = new HashMap<>();
-
-        @Option(names = "--foreground", description = "Run until interrupted, instead of in the background.")
-        private boolean foreground;
-
-        LocalClusterOptions buildOptions(Path directory) {
-            LocalClusterOptions.Builder builder = LocalClusterOptions.builder(directory)
-                    .siteCount(siteCount)
-                    .nodesPerSite(nodesPerSite)
-                    .shardCount(shardCount)
-                    .basePort(basePort);
-            nodeSettings.forEach(builder::nodeSetting);
-            return builder.build();
-        }
-    }
-
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -73,9 +41,12 @@ final class ClusterCommand {
     private Path directory = Path.of(".mulberry", "cluster");
 
     @Command(name = "start", description = "Create and start a cluster, or restart the one in the directory as it was.")
-    int startCluster(@Mixin StartOptions options) throws IOException, InterruptedException {
-        if (options.foreground) {
-            superviseCluster(options.buildOptions(directory));
+    int startCluster(
+            @Mixin LocalClusterShape shape,
+            @Option(names = "--foreground", description = "Run until interrupted.") boolean foreground)
+            throws IOException, InterruptedException {
+        if (foreground) {
+            superviseCluster(shape.buildOptions(directory));
         } else if (ClusterSupervisor.findProcess(directory).isEmpty()) {
             startSupervisor();
         }
@@ -108,6 +79,7 @@ final class ClusterCommand {
                 LocalCluster cluster = LocalCluster.start(options)) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
             cluster.waitUntilReady(START_TIMEOUT);
+            ExampleVenue.createReferenceData(cluster.getConfiguration());
             supervisor.reportReady();
             printNodes();
             Thread.currentThread().join();
@@ -151,6 +123,8 @@ final class ClusterCommand {
                     readiness.description());
         }
         System.out.println("Configuration: " + cluster.file());
+        System.out.println("Example accounts: " + String.join(", ", ExampleVenue.ACCOUNTS));
+        System.out.println("Example instruments: " + String.join(", ", ExampleVenue.SYMBOLS));
         return allReady;
     }
 }

@@ -13,7 +13,16 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
 /** Runs or prepares one node of a real deployment. */
-@Command(name = "node", description = "Run one node of a deployment until it is stopped.")
+@Command(
+        name = "node",
+        description = "Run one node of a deployment until it is stopped.",
+        subcommands = {
+            PlacementCommands.DrainCommand.class,
+            PlacementCommands.UndrainCommand.class,
+            PlacementCommands.AddCommand.class,
+            PlacementCommands.RemoveCommand.class,
+            PlacementCommands.AttestCommand.class
+        })
 final class NodeCommand implements Callable<Integer> {
     @Mixin
     private final NodeSelection selection = new NodeSelection();
