@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             NodeCommand.class,
             DoctorCommand.class,
+            SiteCommand.class,
             TradingCommands.PostCommand.class,
             TradingCommands.AmendCommand.class,
             TradingCommands.OrderCommand.class,
