@@ -3,15 +3,11 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.client.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -48,14 +44,12 @@ public final class MulberryClient implements AutoCloseable {
     private final InstrumentDirectory directory = new InstrumentDirectory();
 
     private MulberryClient(SslContext sslContext, int threadCount) {
-        boolean epoll = Epoll.isAvailable();
+
         eventLoopGroup = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("mulberry-client", /* daemon= */ true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        Bootstrap bootstrap = new Bootstrap()
-                .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.TCP_NODELAY, true);
+                Sockets.createIoHandlerFactory());
+        Bootstrap bootstrap = new Bootstrap().channel(Sockets.getChannelType()).option(ChannelOption.TCP_NODELAY, true);
         for (int index = 0; index < threadCount; index++) {
             loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext));
         }

@@ -2,9 +2,9 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.transport.TlsStream;
 import dev.mulberry.protocol.Reason;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,13 +13,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +31,9 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private final EventLoop eventLoop;
     private final Connector.Listener listener;
     private final Runnable afterEvents;
-    private final UnsafeBuffer input = new UnsafeBuffer();
+
     private @Nullable Channel channel;
+    private @Nullable Stream stream;
 
     TlsConnection(InetSocketAddress address, EventLoop eventLoop, Connector.Listener listener, Runnable afterEvents) {
         this.address = address;
@@ -65,15 +64,14 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void write(DirectBuffer buffer, int offset, int length) {
-        Channel target = Objects.requireNonNull(channel);
-        ByteBuf bytes = target.alloc().directBuffer(length);
-        buffer.getBytes(offset, bytes.internalNioBuffer(0, length), length);
-        target.writeAndFlush(bytes.writerIndex(length), target.voidPromise());
+        Objects.requireNonNull(stream).writeBytes(buffer, offset, length);
     }
 
     @Override
     public void close() {
-        if (channel != null && channel.isRegistered()) {
+        if (stream != null) {
+            stream.close();
+        } else if (channel != null && channel.isRegistered()) {
             channel.close();
         }
     }
@@ -82,7 +80,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake) {
             if (handshake.isSuccess()) {
-                listener.onConnected();
+                eventLoop.execute(() -> openStream(context.channel()));
             } else {
                 reportFailure(handshake.cause());
             }
@@ -90,34 +88,28 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
-        try {
-            ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
-            input.wrap(view, view.position(), view.remaining());
-            listener.onBytes(input, 0, input.capacity());
-        } catch (RuntimeException e) {
-            // The rest of this read is lost, so no later byte may be parsed. The session resumes from its cursors.
-            LOGGER.error("Handling a message from {} failed; reconnecting", address, e);
-            listener.onClosed(describeFailure(e));
-        } finally {
-            bytes.release();
-        }
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        afterEvents.run();
-    }
-
-    @Override
     public void channelInactive(ChannelHandlerContext context) {
-        reportFailure(new IOException("connection closed"));
+        reportFailure(new ClosedChannelException());
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         reportFailure(cause);
+    }
+
+    /** No bytes can arrive before this, because a node sends nothing until it has received a logon. */
+    private void openStream(Channel established) {
+        if (established.isActive()) {
+            established.pipeline().remove(this);
+            stream = new Stream(established);
+            stream.replaceTlsHandler();
+            try {
+                listener.onConnected();
+            } catch (RuntimeException e) {
+                reportFailure(e);
+            }
+            afterEvents.run();
+        }
     }
 
     /** Defers the report, because Netty can fail inside {@link #connect} or {@link #write}, which the session is calling. */
@@ -144,5 +136,28 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
                 Reason.UNAVAILABLE,
                 node + ": " + Objects.requireNonNullElse(failure.getMessage(), "connection closed"),
                 failure);
+    }
+
+    private final class Stream extends TlsStream {
+        Stream(Channel channel) {
+            super(channel);
+        }
+
+        @Override
+        protected void onBytesReceived(DirectBuffer buffer, int offset, int length) {
+            try {
+                listener.onBytes(buffer, offset, length);
+            } catch (RuntimeException e) {
+                // The rest of this read is lost, so no later byte may be parsed. The session resumes from its cursors.
+                LOGGER.error("Handling a message from {} failed; reconnecting", address, e);
+                listener.onClosed(describeFailure(e));
+            }
+            afterEvents.run();
+        }
+
+        @Override
+        protected void onClosed(@Nullable Throwable cause) {
+            reportFailure(cause != null ? cause : new ClosedChannelException());
+        }
     }
 }
