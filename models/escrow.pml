@@ -12,6 +12,20 @@
  *
  * ACTIONS selects what sites may start, and BUDGET how often in total. Acknowledgements, final answers and
  * retirement are free. LOST_SITE is the site that may be retired.
+ *
+ * check pass: -DACTIONS=63 -DBUDGET=2
+ * check pass: -DACTIONS=12 -DBUDGET=3
+ * check pass: -DACTIONS=40 -DBUDGET=3
+ * check pass: -DACTIONS=63 -DBUDGET=1 -DLOST_SITE=0
+ * check pass: -DACTIONS=63 -DBUDGET=1 -DLOST_SITE=2
+ * check pass: -DACTIONS=12 -DBUDGET=2 -DLOST_SITE=0
+ * check fail: -DACTIONS=24 -DBUDGET=3 -DCANCEL_IGNORES_RECLAIM
+ * check fail: -DACTIONS=12 -DBUDGET=3 -DSPEND_BEFORE_CHOSEN
+ * check fail: -DACTIONS=12 -DBUDGET=3 -DIGNORE_VOTES
+ * check fail: -DACTIONS=12 -DBUDGET=2 -DFENCE_ON_ONE_VOTE
+ * check fail: -DACTIONS=32 -DBUDGET=1 -DREDUCE_WITHOUT_ACKNOWLEDGEMENT
+ * check fail: -DACTIONS=32 -DBUDGET=1 -DLOST_SITE=2 -DREDUCE_FROM_RETIRED_SITE
+ * check fail: -DACTIONS=1 -DBUDGET=1 -DLOST_SITE=2 -DRESELL_LOST_SHARE
  */
 
 #define A 0

@@ -6,6 +6,7 @@ import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
+import dev.mulberry.node.placement.PlacementService;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
@@ -61,6 +62,7 @@ public final class Node {
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
+        controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(siteLinks::listProblems);
         loopsByAddress.put(controlContext.getAddress(), controlLoop);
@@ -138,6 +140,7 @@ public final class Node {
         List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
         services.add(controlLoop.createShardService(shard));
         services.add(new FeedService(shard));
+        services.add(PlacementService.createShardService(shard));
         if (context.getTopology().getSiteCount() > 1) {
             services.add(new ShippingService(shard, siteLinks));
         }

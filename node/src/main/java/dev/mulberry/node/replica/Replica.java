@@ -153,14 +153,18 @@ public final class Replica {
     }
 
     void onMessage(int senderId, DirectBuffer buffer, int offset, int length, long nowNanos) {
-        requestPoll();
         if (MessageHeaders.getSchemaId(buffer, offset, length) == RaftGroup.SCHEMA_ID) {
+            requestPoll();
             if (!raftGroup.onMessage(senderId, buffer, offset, length, nowNanos)) {
                 incrementCounter("malformed_messages");
             }
-            return;
+        } else if (MessageHeaders.getTemplateId(buffer, offset) != LeaderAnnouncementEncoder.TEMPLATE_ID) {
+            requestPoll();
+            onTransferMessage(senderId, TransferCodec.decode(buffer, offset, length), nowNanos);
         }
-        TransferMessage message = TransferCodec.decode(buffer, offset, length);
+    }
+
+    private void onTransferMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
         if (message == null) {
             incrementCounter("malformed_messages");
             return;

@@ -11,6 +11,12 @@ public final class MessageHeaders {
 
     private MessageHeaders() {}
 
+    /** Returns the template id of a message that has a schema. */
+    public static int getTemplateId(DirectBuffer buffer, int offset) {
+        return Short.toUnsignedInt(
+                buffer.getShort(offset + MessageHeaderDecoder.templateIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN));
+    }
+
     public static int getSchemaId(DirectBuffer buffer, int offset, int length) {
         return length < MessageHeaderDecoder.ENCODED_LENGTH
                 ? NO_SCHEMA
