@@ -24,6 +24,7 @@ final class RequestChecker {
         @Nullable
         Reason refusal;
 
+        boolean isRepeated;
         boolean hasStarted;
         long filledQuantity;
 
@@ -36,16 +37,23 @@ final class RequestChecker {
     private final Map<RequestKey, Execution> executions = new HashMap<>();
 
     void recordRequest(TrackedRequest<?> tracked, long trueWallNanos) {
-        executions.putIfAbsent(
+        Execution earlier = executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
                 new Execution(tracked, trueWallNanos));
+        if (earlier != null) {
+            earlier.isRepeated = true;
+        }
     }
 
-    /** Checks a rejection that tells the client that the request changed nothing. */
+    /** Checks a rejection that tells the client that the request changed nothing. For a repeat, it covers only that copy. */
     void checkRefusal(int accountId, Request request, Reason reason) {
         Execution execution = getExecution(accountId, request.requestId());
         execution.refusal = reason;
-        require(!execution.hasStarted, "executed request was refused as %s: %s", reason, execution.tracked);
+        require(
+                !execution.hasStarted || execution.isRepeated,
+                "executed request was refused as %s: %s",
+                reason,
+                execution.tracked);
     }
 
     void checkCommit(CommittedEvent committed) {

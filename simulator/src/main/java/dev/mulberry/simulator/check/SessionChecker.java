@@ -4,6 +4,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
@@ -19,14 +20,17 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Violation;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +95,28 @@ public final class SessionChecker implements SessionListener {
                 recordSeen(new EventId(shard, origin, cursor.getPosition(origin)));
             }
         };
+    }
+
+    /** Checks that the first page of a shard's stable history is a prefix of this account's events in merged order. */
+    public void checkStableHistory(int shard, HistoryPage page) {
+        recorder.recordOccurrence("client.history_reads", accountId, page.nextCursor());
+        List<EventId> actual =
+                page.events().stream().map(HistoryPage.Event::eventId).toList();
+        List<EventId> expected = logs.getEvents().stream()
+                .filter(committed -> committed.id().shard() == shard && isOwn(committed.event()))
+                .filter(committed -> logs.mustSurvive(committed) || actual.contains(committed.id()))
+                .sorted(Comparator.<CommittedEvent>comparingLong(
+                                committed -> committed.event().getTimestamp())
+                        .thenComparingInt(committed -> committed.id().origin()))
+                .limit(actual.size())
+                .map(CommittedEvent::id)
+                .toList();
+        require(
+                actual.equals(expected),
+                "account %d read the stable history %s, expected %s",
+                accountId,
+                actual,
+                expected);
     }
 
     /** Records the client's choice to continue on a state that may be older than what it has seen. */
@@ -182,14 +208,13 @@ public final class SessionChecker implements SessionListener {
     /** Describes an answer, report or confirmation that the client is still owed, if there is one. */
     Optional<String> findMissingDelivery(boolean expectsConfirmations) {
         for (TrackedRequest<?> tracked : requestsById.values()) {
-            if (!tracked.isSettled() && logs.getLossCount(tracked.getSite()) == 0) {
+            if (!tracked.isSettled() && !mayBeLost(tracked)) {
                 return Optional.of("no final answer to " + tracked);
             }
         }
         for (CommittedEvent committed : logs.getEvents()) {
             Event event = committed.event();
-            boolean isOwn = event.getAccountId() == accountId || event.getPostingAccountId() == accountId;
-            if (isOwn && REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
+            if (isOwn(event) && REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
                 if (!reportedIds.contains(committed.id())) {
                     return Optional.of("no report to account " + accountId + " of " + committed);
                 }
@@ -199,6 +224,18 @@ public final class SessionChecker implements SessionListener {
             }
         }
         return Optional.empty();
+    }
+
+    /** A cancel follows its session from site to site, so any lost site may have been the one that accepted it. */
+    private boolean mayBeLost(TrackedRequest<?> tracked) {
+        boolean hasSurvivingReport = tracked.getReports().stream()
+                .map(report -> logs.findEvent(report.eventId()))
+                .anyMatch(event -> event != null && !logs.isFromLostSite(event));
+        return !hasSurvivingReport
+                && IntStream.range(0, NodeId.MAX_SITE_COUNT)
+                        .filter(site -> site == tracked.getSite()
+                                || tracked.getRequest().isCancel())
+                        .anyMatch(site -> logs.getLossCount(site) > 0);
     }
 
     private void checkReportedEvent(Report report) {
@@ -224,6 +261,10 @@ public final class SessionChecker implements SessionListener {
         reportedPositions[id.shard()][id.origin()] = id.position();
         reportedIds.add(id);
         recordSeen(id);
+    }
+
+    private boolean isOwn(Event event) {
+        return event.getAccountId() == accountId || event.getPostingAccountId() == accountId;
     }
 
     private void recordSeen(EventId id) {

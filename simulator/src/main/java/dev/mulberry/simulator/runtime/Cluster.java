@@ -6,7 +6,6 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -71,14 +70,6 @@ public final class Cluster {
         return nodesById.values().stream()
                 .filter(node -> node.getSite() == site)
                 .toList();
-    }
-
-    /** Adds a stopped machine with an empty disk to {@code site}. */
-    public SimulatedNode addNode(int site) {
-        int nodeId = getNodes(site).getLast().getId() + 1;
-        List<Integer> nodeIds = new ArrayList<>(nodesById.keySet());
-        nodeIds.add(nodeId);
-        return createNode(nodeId, settings.createTopology().withNodeIds(nodeIds));
     }
 
     /** Returns the running node that leads the shard at {@code site} in the highest term. */

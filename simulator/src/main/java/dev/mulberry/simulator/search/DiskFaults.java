@@ -6,6 +6,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class DiskFaults {
     private final Map<SimulatedNode, MemoryFileSystem> backups = new HashMap<>();
     private final Set<SimulatedNode> damagedNodes = new LinkedHashSet<>();
+    /** Nodes that do not know of their damage yet. A node appears once for each such fault. */
+    private final List<SimulatedNode> latentlyDamagedNodes = new ArrayList<>();
+
     private final Simulation simulation;
     private final RandomChoices choices;
 
@@ -40,7 +44,8 @@ final class DiskFaults {
                 new FaultKind("disk_old", this::restoreBackupLater),
                 new FaultKind("damaged_log", () -> damageFiles("wal/", 8)),
                 new FaultKind("damaged_snapshot", () -> damageFiles("snapshots/", 1)),
-                new FaultKind("damaged_history", () -> damageFiles("history/", 2)));
+                new FaultKind("damaged_history", () -> damageFiles("history/", 2)),
+                new FaultKind("damaged_history_while_running", this::flipHistoryBit));
     }
 
     private Fault slowDisk(SimulatedNode node) {
@@ -77,7 +82,7 @@ final class DiskFaults {
         };
     }
 
-    /** Forgets the backups of all nodes, because a replacement site's machines have never had those disks. */
+    /** Forgets all backups, so that none is restored to a lost site or its replacement. */
     void discardBackups() {
         backups.clear();
     }
@@ -85,6 +90,26 @@ final class DiskFaults {
     private @Nullable Fault damageFiles(String prefix, int damageCount) {
         return loseData(node -> IntStream.range(0, damageCount)
                 .forEach(_ -> node.getDisk().damageRandomFile(prefix, choices.getRandom())));
+    }
+
+    /** A read may find the damage. If none does, the restart at the end of the fault will. */
+    private @Nullable Fault flipHistoryBit() {
+        SimulatedNode node = choices.chooseNode();
+        MemoryFileSystem disk = node.getDisk();
+        List<String> paths = disk.listPaths("history/").stream()
+                .filter(path -> disk.getContents(path).length > 0)
+                .toList();
+        if (paths.isEmpty() || !reserveDataLoss(node)) {
+            return null;
+        }
+        String path = choices.chooseElement(paths);
+        disk.flipBit(path, choices.getRandom().nextInt(Byte.SIZE * disk.getContents(path).length));
+        latentlyDamagedNodes.add(node);
+        return () -> {
+            node.kill();
+            node.start();
+            latentlyDamagedNodes.remove(node);
+        };
     }
 
     private @Nullable Fault loseData(Consumer<SimulatedNode> damage) {
@@ -111,7 +136,9 @@ final class DiskFaults {
 
     /** An empty disk belongs to no group as far as it knows, so only each group's leader can tell what it owes. */
     private boolean hasCaughtUp(SimulatedNode node) {
-        if (!node.isRunning() || !node.getNode().isReady()) {
+        if (latentlyDamagedNodes.contains(node)
+                || !node.isRunning()
+                || !node.getNode().isReady()) {
             return false;
         }
         return node.getNode().getReplicaStatuses().getStatuses().stream()

@@ -1,6 +1,5 @@
 package dev.mulberry.simulator.search;
 
-import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -9,21 +8,21 @@ import dev.mulberry.simulator.runtime.Network;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Partitions, delays, replays and misbehaving clients. */
+/** Partitions, delays, replays and slow readers. */
 record NetworkFaults(Simulation simulation, RandomChoices choices) {
     List<FaultKind> listKinds() {
         Network network = simulation.getNetwork();
         return List.of(
                 new FaultKind("node_partition", () -> network.dropMessages(chooseNodeLinks())),
                 new FaultKind("site_partition", () -> network.dropMessages(chooseSiteLinks())),
+                new FaultKind("site_isolation", () -> network.dropMessages(Links.around(choices.chooseSiteName()))),
                 new FaultKind("link_delay", () -> network.delayMessages(chooseLinks(), choices.chooseDuration(2000))),
                 new FaultKind("link_stall", () -> network.holdMessages(chooseLinks())),
                 new FaultKind("message_disorder", this::disorderMessages),
                 new FaultKind("connection_reset", this::resetConnections),
                 new FaultKind(
                         "slow_reader",
-                        () -> choices.chooseElement(simulation.getClients()).stopReading()),
-                new FaultKind("client_move", this::moveClient));
+                        () -> choices.chooseElement(simulation.getClients()).stopReading()));
     }
 
     private Predicate<Message> chooseLinks() {
@@ -61,12 +60,6 @@ record NetworkFaults(Simulation simulation, RandomChoices choices) {
 
     private Fault resetConnections() {
         choices.chooseNode().resetConnections();
-        return FaultKind.INSTANTANEOUS;
-    }
-
-    private Fault moveClient() {
-        MovePolicy policy = choices.chooseElement(List.of(MovePolicy.values()));
-        choices.chooseElement(simulation.getClients()).moveToSite(choices.chooseSiteName(), policy);
         return FaultKind.INSTANTANEOUS;
     }
 }

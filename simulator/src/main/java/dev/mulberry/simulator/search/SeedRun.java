@@ -4,10 +4,9 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import dev.mulberry.simulator.workload.RandomWorkload;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -26,11 +25,10 @@ public record SeedRun(
         long seed,
         SortedMap<String, Long> coverage,
         @Nullable Throwable failure) {
-    private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
-    private static final int MAX_NODES_PER_SITE = 16;
-    private static final int MAX_BURST_REQUEST_COUNT = 300;
 
-    /** Runs the seed: faults under load, then the heal and the final verification. */
+    private static final int MAX_NODES_PER_SITE = 16;
+
+    /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
         RandomGenerator random = new SplittableRandom(seed);
         ClusterSettings settings = chooseSettings(random);
@@ -40,8 +38,7 @@ public record SeedRun(
                 "topology." + settings.getSiteCount() + "_sites_" + settings.replicaCount() + "_replicas", settings);
         try {
             ClockFaults.assignLegalOffsets(simulation.getCluster());
-            runFaultsUnderLoad(simulation.startCluster());
-            simulation.healAndVerify();
+            runRounds(simulation.startCluster());
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
             recorder.recordOccurrence("simulator.failures", failure);
@@ -71,41 +68,18 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
-    private static void runFaultsUnderLoad(Simulation simulation) {
-        RandomWorkload workload = startWorkload(simulation);
-        RandomChoices choices = new RandomChoices(simulation);
-        RandomGenerator random = choices.getRandom();
-        DiskFaults diskFaults = new DiskFaults(simulation, choices);
-        List<FaultKind> kinds = new ArrayList<>(diskFaults.listKinds());
-        kinds.addAll(new ProcessFaults(simulation, choices).listKinds());
-        kinds.addAll(new NetworkFaults(simulation, choices).listKinds());
-        kinds.addAll(new ClockFaults(simulation, choices).listKinds());
-        kinds.add(new FaultKind("request_burst", () -> {
-            workload.sendBurst(random.nextInt(MAX_BURST_REQUEST_COUNT));
-            return FaultKind.INSTANTANEOUS;
-        }));
-        FaultSchedule faults = new FaultSchedule(simulation.getCluster(), choices, kinds);
-        faults.start();
-        simulation.runFor(PHASE_DURATION);
-        if (simulation.getLiveSiteNames().size() > 1 && random.nextInt(4) == 0) {
-            new SiteLoss(simulation, choices, diskFaults).loseSite();
-        } else {
-            simulation.runFor(PHASE_DURATION);
-        }
-        simulation.runFor(PHASE_DURATION);
-        faults.stop();
-        workload.stop();
-    }
-
-    private static RandomWorkload startWorkload(Simulation simulation) {
+    private static void runRounds(Simulation simulation) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
             simulation.connectTrader(siteName);
             simulation.connectTrader(siteName);
         }
+        Scheduler scheduler = simulation.getCluster().getScheduler();
         RandomWorkload workload = new RandomWorkload(
-                simulation.getCluster().getScheduler(), simulation.getClients(), simulation.getInstruments());
-        workload.start();
-        return workload;
+                scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);
+        int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
+        for (int round = 0; round < roundCount; round++) {
+            new FaultRound(simulation, workload, new RandomChoices(simulation)).runRound();
+        }
     }
 }

@@ -1,53 +1,113 @@
 package dev.mulberry.simulator.search;
 
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.check.CommittedEvent;
+import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Recorder;
-import dev.mulberry.simulator.workload.Operator;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The loss of one site while trading and other faults go on: it is destroyed or only cut off, the operator retires it,
- * its clients move, and it may be replaced.
+ * The loss of one site while trading and other faults go on. It is cut off, and may also lose its disks or return to old
+ * copies of them. The operator retires it, its clients move, and it may be replaced.
  */
-record SiteLoss(Simulation simulation, RandomChoices choices, DiskFaults diskFaults) {
+final class SiteLoss {
+    /** Long enough for a healthy site to commit everything that is in its backups. */
+    private static final Duration BACKUP_COMMIT_TIME = Duration.ofMillis(100);
+
+    private static final int MAX_RETIREMENT_SECONDS = 10;
+
+    private final Map<SimulatedNode, MemoryFileSystem> backups = new LinkedHashMap<>();
+    private final Simulation simulation;
+    private final RandomChoices choices;
+    private final DiskFaults diskFaults;
+    private final Recorder recorder;
+    private final String siteName;
+    private final int backupEventCount;
+
+    /** Chooses the site and copies its disks. No fault may be active. */
+    SiteLoss(Simulation simulation, RandomChoices choices, DiskFaults diskFaults) {
+        this.simulation = simulation;
+        this.choices = choices;
+        this.diskFaults = diskFaults;
+        recorder = simulation.getCluster().getRecorder();
+        siteName = choices.chooseSiteName();
+        simulation
+                .getNodes(siteName)
+                .forEach(node -> backups.put(node, node.getDisk().copy()));
+        simulation.runFor(BACKUP_COMMIT_TIME);
+        backupEventCount = simulation.getCommittedLogs().getEvents().size();
+    }
+
     void loseSite() {
-        String siteName = choices.chooseSiteName();
-        Recorder recorder = simulation.getCluster().getRecorder();
         // With one link cut first, the two survivors hold different lengths of the lost site's logs.
         Fault linkCut = simulation.getNetwork().dropMessages(Links.between(siteName, choices.chooseSiteName()));
-        simulation.runFor(choices.chooseDuration(500));
+        simulation.runFor(choices.chooseDuration(3000));
         Fault siteCut = simulation.getNetwork().dropMessages(Links.around(siteName));
+        simulation.getCluster().getScheduler().schedule(choices.chooseDuration(8000), siteCut::heal);
         linkCut.heal();
         simulation.declareSiteLost(siteName);
-        boolean isDestroyed = choices.getRandom().nextBoolean();
-        recorder.recordOccurrence(isDestroyed ? "fault.site_destroyed" : "fault.site_retired_while_running", siteName);
-        if (isDestroyed) {
-            diskFaults.discardBackups();
-            simulation.getNodes(siteName).forEach(node -> node.replaceDisk(new MemoryFileSystem()));
-        }
-        simulation.runFor(choices.chooseDuration(3000));
+        damageSite();
+        simulation.runFor(choices.chooseDuration(4000));
         CompletableFuture<String> retirement =
                 simulation.getOperator(choices.chooseSiteName()).retireSite(siteName);
         simulation.runFor(choices.chooseDuration(2000));
-        siteCut.heal();
-        simulation.runFor(choices.chooseDuration(1000));
         simulation.getClients().stream()
                 .filter(client -> client.getSiteName().equals(siteName))
                 .forEach(client -> client.moveToSite(choices.chooseSiteName(), MovePolicy.ACCEPT_OLDER_STATE));
-        if (retirement.isDone() && choices.getRandom().nextBoolean()) {
-            replaceSite(siteName);
+        if (choices.getRandom().nextBoolean()) {
+            replaceSiteAfter(retirement);
         }
     }
 
-    private void replaceSite(String siteName) {
-        simulation.getCluster().getRecorder().recordOccurrence("fault.site_replaced", siteName);
-        Operator operator = simulation.getOperator(choices.chooseSiteName());
+    private void damageSite() {
+        int choice = choices.getRandom().nextInt(3);
         diskFaults.discardBackups();
-        simulation.replaceSite(siteName);
-        var _ = operator.joinSite(siteName);
+        if (choice == 0) {
+            recorder.recordOccurrence("fault.site_retired_while_running", siteName);
+        } else if (choice == 1 && isRollbackDetectable()) {
+            recorder.recordOccurrence("fault.site_rolled_back", siteName);
+            backups.forEach(SimulatedNode::replaceDisk);
+            backups.keySet().forEach(SimulatedNode::start);
+        } else {
+            recorder.recordOccurrence("fault.site_destroyed", siteName);
+            backups.keySet().forEach(node -> node.replaceDisk(new MemoryFileSystem()));
+            backups.keySet().stream()
+                    .filter(_ -> choices.getRandom().nextBoolean())
+                    .forEach(SimulatedNode::start);
+        }
+    }
+
+    /** A rollback that loses only events which no other site has is the loss of a site that nobody can notice. */
+    private boolean isRollbackDetectable() {
+        CommittedLogs logs = simulation.getCommittedLogs();
+        long shardCount = logs.getEvents().stream()
+                .skip(backupEventCount)
+                .map(CommittedEvent::id)
+                .filter(id -> id.origin() == NodeId.parseSiteName(siteName) && logs.isImported(id))
+                .map(EventId::shard)
+                .distinct()
+                .count();
+        return shardCount == simulation.getCluster().getSettings().shardCount();
+    }
+
+    private void replaceSiteAfter(CompletableFuture<String> retirement) {
+        for (int second = 0; second < MAX_RETIREMENT_SECONDS && !retirement.isDone(); second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        if (retirement.isDone()) {
+            recorder.recordOccurrence("fault.site_replaced", siteName);
+            var _ = simulation.getOperator(choices.chooseSiteName()).joinSite(siteName);
+            simulation.replaceSite(siteName);
+        }
     }
 }

@@ -62,6 +62,13 @@ public final class Operator {
         return runCommand(command, List.of(List.of(arguments)));
     }
 
+    /** Sends the command once, and accepts a refusal. */
+    public void tryCommand(String command, List<List<String>> rows) {
+        var _ = driver.sendQuery(
+                Queries.runOperatorCommand(command, rows),
+                answer -> cluster.getRecorder().recordOccurrence("operator." + command, answer));
+    }
+
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {
         return driver.sendQuery(query);
     }

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -41,15 +43,22 @@ public final class RandomWorkload {
     private final Map<SimulatedClient, List<Target>> targetsByClient = new HashMap<>();
     private final List<SimulatedClient> clients;
     private final List<Instrument> instruments;
+    private final Supplier<List<String>> liveSiteNames;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final double meanGapNanos;
     private final long lotSize;
     private final int maxOrderLots;
     private final int updatePercent;
+    private final double moveProbability;
     private boolean isRunning;
 
-    public RandomWorkload(Scheduler scheduler, List<SimulatedClient> clients, List<Instrument> instruments) {
+    public RandomWorkload(
+            Scheduler scheduler,
+            List<SimulatedClient> clients,
+            List<Instrument> instruments,
+            Supplier<List<String>> liveSiteNames) {
+        this.liveSiteNames = liveSiteNames;
         this.scheduler = scheduler;
         this.clients = clients;
         this.instruments = instruments;
@@ -58,6 +67,7 @@ public final class RandomWorkload {
         lotSize = LOT_SIZES[random.nextInt(LOT_SIZES.length)];
         maxOrderLots = 10 << random.nextInt(5);
         updatePercent = random.nextInt(5, 60);
+        moveProbability = random.nextBoolean() ? 0 : random.nextDouble(0.1);
     }
 
     public void start() {
@@ -87,8 +97,14 @@ public final class RandomWorkload {
         List<Target> targets = targetsByClient.computeIfAbsent(client, _ -> new ArrayList<>());
         Instrument instrument = instruments.get(random.nextBoolean() ? 0 : random.nextInt(instruments.size()));
         boolean isDealer = client.getRole() == AccountRole.DEALER;
-        if (random.nextInt(10) == 0) {
+        if (random.nextDouble() < moveProbability) {
+            moveClient(client);
+        } else if (random.nextInt(50) == 0) {
+            client.repeatLastRequest();
+        } else if (random.nextInt(10) == 0) {
             var _ = client.readBook(instrument);
+        } else if (random.nextInt(60) == 0) {
+            client.readStableHistory(instrument.shard());
         } else if (random.nextInt(100) == 0) {
             client.send(id -> new MassCancel(id, random.nextBoolean() ? instrument : null));
         } else if (!targets.isEmpty() && random.nextInt(isDealer ? 100 : 300) < updatePercent) {
@@ -99,6 +115,13 @@ public final class RandomWorkload {
                     client.send(id -> isDealer ? createPost(id, instrument) : createOrder(id, instrument));
             targets.add(new Target(instrument, sent.getRequest().requestId()));
         }
+    }
+
+    private void moveClient(SimulatedClient client) {
+        List<String> siteNames = liveSiteNames.get();
+        client.moveToSite(
+                siteNames.get(random.nextInt(siteNames.size())),
+                random.nextBoolean() ? MovePolicy.ACCEPT_OLDER_STATE : MovePolicy.REQUIRE_SEEN_HISTORY);
     }
 
     private Request createUpdate(long requestId, Target target, boolean isDealer) {

@@ -4,6 +4,7 @@ import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
@@ -14,6 +15,7 @@ import dev.mulberry.client.session.Query;
 import dev.mulberry.node.control.Account;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.SessionChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -23,6 +25,7 @@ import dev.mulberry.simulator.runtime.SessionDriver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One dealer's or trader's session, with everything that it sends and receives under check. */
 public final class SimulatedClient {
@@ -37,6 +40,7 @@ public final class SimulatedClient {
     private final Instrument defaultInstrument;
     private int site;
     private long lastRequestId;
+    private @Nullable TrackedRequest<?> lastRequest;
 
     public SimulatedClient(
             Cluster cluster, Account account, String siteName, SessionChecker checker, Instrument defaultInstrument) {
@@ -68,6 +72,7 @@ public final class SimulatedClient {
     public <R extends Request> TrackedRequest<R> send(LongFunction<R> requestFactory) {
         TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
         driver.sendRequest(tracked.getRequest());
+        lastRequest = tracked;
         return tracked;
     }
 
@@ -76,6 +81,17 @@ public final class SimulatedClient {
         TrackedRequest<R> tracked = checker.trackRequest(original.getRequest(), site);
         driver.sendRequest(original.getRequest());
         return tracked;
+    }
+
+    /** Repeats the last request once, if this site has executed it and it is settled. */
+    void repeatLastRequest() {
+        if (lastRequest != null
+                && lastRequest.getSite() == site
+                && lastRequest.isSettled()
+                && !lastRequest.getReports().isEmpty()) {
+            repeat(lastRequest);
+            lastRequest = null;
+        }
     }
 
     /** Posts an offer of the first instrument at the default price. */
@@ -100,6 +116,13 @@ public final class SimulatedClient {
     public CompletableFuture<Book> readBook(Instrument instrument) {
         Consumer<Cursor> cursorCheck = checker.beginRead(instrument.shard());
         return driver.sendQuery(Queries.readBook(instrument, BOOK_DEPTH), book -> cursorCheck.accept(book.cursor()));
+    }
+
+    /** Reads the first page of this account's stable history, and checks it against the committed logs. */
+    void readStableHistory(int shard) {
+        var _ = driver.sendQuery(
+                Queries.readHistory(HistoryQuery.ofShard(shard, HistoryView.STABLE)),
+                page -> checker.checkStableHistory(shard, page));
     }
 
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {

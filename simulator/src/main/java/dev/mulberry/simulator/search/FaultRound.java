@@ -1,0 +1,55 @@
+package dev.mulberry.simulator.search;
+
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.workload.RandomWorkload;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Some seconds of random faults under load, followed by the heal and the final verification. */
+record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
+    private static final int MAX_BURST_REQUEST_COUNT = 300;
+
+    void runRound() {
+        RandomGenerator random = choices.getRandom();
+        // The long rounds outlast the delay before replicas are moved.
+        Duration phaseDuration = Duration.ofSeconds(random.nextInt(6) == 0 ? 10 : 4);
+        DiskFaults diskFaults = new DiskFaults(simulation, choices);
+        OperatorFaults operatorFaults = new OperatorFaults(simulation, choices);
+        workload.start();
+        if (random.nextBoolean()) {
+            operatorFaults.changePolicy();
+        }
+        simulation.runFor(choices.chooseDuration(1000));
+        boolean losesSite = simulation.getLiveSiteNames().size() == NodeId.MAX_SITE_COUNT && random.nextInt(3) == 0;
+        SiteLoss siteLoss = losesSite ? new SiteLoss(simulation, choices, diskFaults) : null;
+        List<FaultKind> kinds = Stream.of(
+                        diskFaults.listKinds(),
+                        new ProcessFaults(simulation, choices).listKinds(),
+                        new NetworkFaults(simulation, choices).listKinds(),
+                        new ClockFaults(simulation, choices).listKinds(),
+                        operatorFaults.listKinds(),
+                        losesSite ? List.<FaultKind>of() : operatorFaults.listRestrictionKinds(),
+                        List.of(new FaultKind("request_burst", this::sendBurst)))
+                .flatMap(List::stream)
+                .toList();
+        FaultSchedule faults = new FaultSchedule(simulation.getCluster(), choices, kinds);
+        faults.start();
+        simulation.runFor(phaseDuration);
+        if (siteLoss != null) {
+            siteLoss.loseSite();
+        }
+        simulation.runFor(phaseDuration);
+        faults.stop();
+        workload.stop();
+        simulation.healAndVerify();
+    }
+
+    private Fault sendBurst() {
+        workload.sendBurst(choices.getRandom().nextInt(MAX_BURST_REQUEST_COUNT));
+        return FaultKind.INSTANTANEOUS;
+    }
+}
