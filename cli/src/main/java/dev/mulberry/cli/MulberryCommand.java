@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             BookCommand.class,
             QuotaCommand.class,
             HistoryCommand.class,
+            AuditCommand.class,
             StatusCommand.class,
             InstrumentsCommand.class,
             AccountsCommand.class,

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -249,7 +250,13 @@ public final class Replica {
         checkpointing = false;
         requestPoll();
         incrementCounter("checkpoints");
-        Runnable saveSnapshot = snapshotFile.capture(metadata, onDurable);
+        Consumer<ShardHistory> archiving = stateMachine.planArchiving();
+        Runnable saveSnapshot = snapshotFile.capture(metadata, () -> {
+            if (history.isComplete()) {
+                archiving.accept(history.getFiles());
+            }
+            onDurable.run();
+        });
         return () -> history.sync(saveSnapshot);
     }
 

@@ -1,10 +1,12 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** What a {@link Replica} keeps identical on the members of its group. Called on the replica's loop unless noted. */
@@ -34,6 +36,11 @@ public interface ReplicatedStateMachine {
     /** Returns the end of each origin log that the applied entries have produced, or none if it keeps no history. */
     default List<LogPosition> getHistoryPositions() {
         return List.of();
+    }
+
+    /** Returns the step that archives old events, to run once a snapshot of the current state is durable. */
+    default Consumer<ShardHistory> planArchiving() {
+        return _ -> {};
     }
 
     /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back. */

@@ -1,13 +1,21 @@
 package dev.mulberry.node.runtime;
 
+import java.time.Duration;
+
 /**
  * The sizes that an operator, or the simulator, chooses for one node.
  *
  * @param logBytes the write-ahead log's size on disk; groups take snapshots to stay within it
  * @param bufferScale divides the size of buffers, blocks and tables; 1 in production. The simulator uses a large power
  *     of two, so that a node starts quickly and a short run reaches every limit
+ * @param historyRetention how long events stay in the history before they are archived; zero keeps them all
  */
-public record NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
+public record NodeSettings(
+        int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale, Duration historyRetention) {
+    public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
+        this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO);
+    }
+
     /** Returns {@code productionSize} divided by {@link #bufferScale}, and at least {@code minimumSize}. */
     public int scaleSize(int productionSize, int minimumSize) {
         return Math.max(minimumSize, productionSize / bufferScale);

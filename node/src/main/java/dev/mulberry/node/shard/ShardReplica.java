@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicatedStateMachine;
+import dev.mulberry.node.retention.HistoryRetention;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -19,6 +20,7 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -127,6 +129,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         return IntStream.range(0, engineSettings.siteCount())
                 .mapToObj(origin -> new LogPosition(engine.getLastIndex(origin), engine.getRunningHash(origin)))
                 .toList();
+    }
+
+    @Override
+    public Consumer<ShardHistory> planArchiving() {
+        return new HistoryRetention(engine, node.getSettings().historyRetention())::archiveEvents;
     }
 
     @Override
