@@ -9,6 +9,8 @@ import dev.mulberry.engine.event.EventType;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomVenueTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
@@ -30,6 +32,12 @@ class RandomVenueTest {
         if (SEED_COUNT >= 200) {
             assertThat(reachedTypes).containsExactlyInAnyOrder(EventType.values());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {314, 352, 375, 437, 438, 458, 472, 632, 1372, 1827, 2053, 2104, 2253})
+    void passesSeedThatOnceFailed(long seed) {
+        assertThat(new RandomVenueRun(seed).run()).contains(EventType.FILL);
     }
 
     @Test

@@ -14,7 +14,7 @@ import dev.mulberry.engine.state.Treaps;
 
 /**
  * Parks the quota that a book is unlikely to need, so that the peers can reclaim it if this site is cut off, and
- * releases it before the share runs out. The share keeps the best prices. journal/reserve.md has the trade-off.
+ * releases it before the share runs out. The share keeps the best prices. journal/reserve.md gives the reasons.
  */
 public final class Parker {
     /** A surplus below this fraction of the holding is not worth an event. */
