@@ -37,6 +37,9 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--coverage", description = "Print how often each fault and recovery path was reached.")
     private boolean printCoverage;
 
+    @Option(names = "--fail-fast", description = "Start no more seeds after a failure.")
+    private boolean failFast;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
@@ -82,6 +85,9 @@ final class SimulateCommand implements Callable<Integer> {
         Throwable failure = run.failure();
         if (failure != null) {
             failureCount++;
+            if (failFast) {
+                startedCount.set(seedCount);
+            }
             getOutput()
                     .printf(
                             "seed %d failed: %s%n  replay: %s%n",

@@ -73,7 +73,7 @@ public final class Simulation {
     public Simulation(ClusterSettings settings, long seed, @Nullable Consumer<String> traceOutput) {
         scheduler = new Scheduler(seed);
         Recorder recorder = new Recorder(scheduler, traceOutput);
-        checkers = new Checkers(scheduler, recorder);
+        checkers = new Checkers(settings, scheduler, recorder);
         cluster = new Cluster(settings, scheduler, recorder, checkers::createReplicaObserver);
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));
     }

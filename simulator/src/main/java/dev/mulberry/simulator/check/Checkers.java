@@ -12,6 +12,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -25,10 +26,12 @@ public final class Checkers {
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker();
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
+    private final ClusterSettings settings;
     private final Scheduler scheduler;
     private final Recorder recorder;
 
-    public Checkers(Scheduler scheduler, Recorder recorder) {
+    public Checkers(ClusterSettings settings, Scheduler scheduler, Recorder recorder) {
+        this.settings = settings;
         this.scheduler = scheduler;
         this.recorder = recorder;
     }
@@ -54,6 +57,10 @@ public final class Checkers {
 
     List<SessionChecker> getSessionCheckers() {
         return sessionCheckers;
+    }
+
+    boolean hasRetention() {
+        return settings.hasRetention();
     }
 
     EscrowChecker getEscrowChecker() {

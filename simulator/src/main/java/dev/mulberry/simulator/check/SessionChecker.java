@@ -50,7 +50,7 @@ public final class SessionChecker implements SessionListener {
 
     private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
     private final Set<EventId> reportedIds = new HashSet<>();
-    private final long[][] reportedPositions = createPositionTable();
+
     private final long[][] confirmedPositions = createPositionTable();
     private final Checkers checkers;
     private final CommittedLogs logs;
@@ -59,7 +59,9 @@ public final class SessionChecker implements SessionListener {
     /** The newest state that reports and reads have shown. It is replaced when the client agrees to go backwards. */
     private long[][] seenPositions = createPositionTable();
 
+    private long[][] reportedPositions = createPositionTable();
     private int seenResetCount;
+    private boolean hasMissedReports;
     private boolean isConnected;
 
     SessionChecker(Checkers checkers, Recorder recorder, int accountId) {
@@ -97,7 +99,7 @@ public final class SessionChecker implements SessionListener {
         };
     }
 
-    /** Checks that the first page of a shard's stable history is a prefix of this account's events in merged order. */
+    /** Checks that the first page of a shard's stable history is this account's oldest retained events, in merged order. */
     public void checkStableHistory(int shard, HistoryPage page) {
         recorder.recordOccurrence("client.history_reads", accountId, page.nextCursor());
         List<EventId> actual =
@@ -108,8 +110,9 @@ public final class SessionChecker implements SessionListener {
                 .sorted(Comparator.<CommittedEvent>comparingLong(
                                 committed -> committed.event().getTimestamp())
                         .thenComparingInt(committed -> committed.id().origin()))
-                .limit(actual.size())
                 .map(CommittedEvent::id)
+                .dropWhile(id -> checkers.hasRetention() && !actual.contains(id))
+                .limit(actual.size())
                 .toList();
         require(
                 actual.equals(expected),
@@ -168,7 +171,9 @@ public final class SessionChecker implements SessionListener {
     public void onRejected(Request request, Reason reason, String detail) {
         recorder.recordOccurrence("rejection." + reason, accountId, request, detail);
         getRequest(request.requestId()).markFinal(reason);
-        require(!request.isCancel() || reason == Reason.SITE_RETIRED, "cancel was refused as %s: %s", reason, request);
+        // A closing session abandons its cancels, and onClosed then checks why it closed.
+        boolean mayRefuseCancel = reason == Reason.SITE_RETIRED || detail.contains("the session is closed");
+        require(!request.isCancel() || mayRefuseCancel, "cancel was refused as %s: %s", reason, request);
         if (reason != Reason.OUTCOME_UNKNOWN) {
             checkers.getRequestChecker().checkRefusal(accountId, request, reason);
         }
@@ -202,11 +207,19 @@ public final class SessionChecker implements SessionListener {
 
     @Override
     public void onClosed(@Nullable MulberryException cause) {
-        require(cause == null, "session of account %d ended: %s", accountId, cause);
+        boolean isExpired = cause != null && cause.getReason() == Reason.HISTORY_EXPIRED;
+        require(isExpired && checkers.hasRetention(), "session of account %d ended: %s", accountId, cause);
+        recorder.recordOccurrence("client.history_expired", accountId);
+        hasMissedReports = true;
+        reportedPositions = createPositionTable();
+        allowOlderState();
     }
 
     /** Describes an answer, report or confirmation that the client is still owed, if there is one. */
     Optional<String> findMissingDelivery(boolean expectsConfirmations) {
+        if (hasMissedReports) {
+            return Optional.empty();
+        }
         for (TrackedRequest<?> tracked : requestsById.values()) {
             if (!tracked.isSettled() && !mayBeLost(tracked)) {
                 return Optional.of("no final answer to " + tracked);

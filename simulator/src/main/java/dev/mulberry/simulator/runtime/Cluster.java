@@ -84,6 +84,10 @@ public final class Cluster {
     public SortedMap<String, Long> getCoverage() {
         SortedMap<String, Long> counts = recorder.getCounts();
         for (SimulatedNode node : nodesById.values()) {
+            counts.merge(
+                    "disk.archived_segments",
+                    (long) node.getDisk().listPaths("archive/").size(),
+                    Long::sum);
             if (node.isRunning()) {
                 node.getCounters().forEach((name, count) -> counts.merge(name, count, Long::sum));
             }

@@ -38,6 +38,10 @@ public record ClusterSettings(
         return nodeCounts.size();
     }
 
+    public boolean hasRetention() {
+        return !nodeSettings.historyRetention().isZero();
+    }
+
     Topology createTopology() {
         List<Integer> nodeIds = new ArrayList<>();
         for (int site = 0; site < getSiteCount(); site++) {

@@ -65,6 +65,10 @@ public final class SessionDriver {
         return () -> isReading = true;
     }
 
+    public boolean isClosed() {
+        return session.isClosed();
+    }
+
     private void requestPoll() {
         schedulePoll(scheduler.getNowNanos());
     }

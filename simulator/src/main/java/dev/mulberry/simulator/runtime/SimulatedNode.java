@@ -154,6 +154,7 @@ public final class SimulatedNode {
         setDiskHung(false);
         setDiskLatency(NORMAL_DISK_LATENCY);
         disk.setFailNextSync(false);
+        disk.failAfterChanges(Long.MAX_VALUE);
         disk.setCapacityBytes(Long.MAX_VALUE);
         start();
     }

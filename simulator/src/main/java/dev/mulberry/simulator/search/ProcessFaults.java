@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 
 /** Crashes, power cuts and pauses. None loses synced data, so any number may overlap. */
 record ProcessFaults(Simulation simulation, RandomChoices choices) {
+    private static final int MAX_DISK_CHANGE_COUNT = 150;
+
     List<FaultKind> listKinds() {
         return List.of(
                 new FaultKind("kill", () -> stopNodes(List.of(choices.chooseNode()), SimulatedNode::kill)),
@@ -17,6 +19,11 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 new FaultKind(
                         "site_power_loss",
                         () -> stopNodes(simulation.getNodes(choices.chooseSiteName()), SimulatedNode::cutPower)),
+                new FaultKind(
+                        "power_loss_during_disk_access", () -> interruptDiskAccess(List.of(choices.chooseNode()))),
+                new FaultKind(
+                        "site_power_loss_during_disk_access",
+                        () -> interruptDiskAccess(simulation.getNodes(choices.chooseSiteName()))),
                 new FaultKind("pause", () -> choices.chooseNode().pause()),
                 new FaultKind("loop_count_change", this::changeLoopCounts));
     }
@@ -26,12 +33,32 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
         return () -> nodes.forEach(SimulatedNode::start);
     }
 
+    /** A background task or a start-up is one simulated step, so only the disk can stop a node in the middle of one. */
+    private Fault interruptDiskAccess(List<SimulatedNode> nodes) {
+        boolean isDuringRecovery = choices.getRandom().nextBoolean();
+        for (SimulatedNode node : nodes) {
+            node.getDisk().failAfterChanges(choices.getRandom().nextInt(MAX_DISK_CHANGE_COUNT));
+            if (isDuringRecovery) {
+                node.cutPower();
+                node.start();
+            }
+        }
+        return () -> {
+            nodes.forEach(SimulatedNode::cutPower);
+            nodes.forEach(SimulatedNode::healAll);
+        };
+    }
+
     private Fault changeLoopCounts() {
         SimulatedNode node = choices.chooseNode();
         NodeSettings settings = simulation.getCluster().getSettings().nodeSettings();
         RandomGenerator random = choices.getRandom();
         node.setSettings(new NodeSettings(
-                random.nextInt(1, 4), random.nextInt(1, 3), settings.logBytes(), settings.bufferScale()));
+                random.nextInt(1, 4),
+                random.nextInt(1, 3),
+                settings.logBytes(),
+                settings.bufferScale(),
+                settings.historyRetention()));
         return stopNodes(List.of(node), SimulatedNode::kill);
     }
 }

@@ -7,6 +7,7 @@ import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import dev.mulberry.simulator.workload.RandomWorkload;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -56,7 +57,11 @@ public record SeedRun(
                 .mapToObj(_ -> chooseNodeCount(random, replicaCount))
                 .toList();
         NodeSettings nodeSettings = new NodeSettings(
-                random.nextInt(1, 3), random.nextInt(1, 3), (128L << 10) << random.nextInt(4), 64 << random.nextInt(5));
+                random.nextInt(1, 3),
+                random.nextInt(1, 3),
+                (128L << 10) << random.nextInt(4),
+                64 << random.nextInt(5),
+                Duration.ofSeconds(random.nextInt(8) == 0 ? 1 : 0));
         return new ClusterSettings(
                 nodeCounts, replicaCount, random.nextInt(1, 4), random.nextInt(4) == 0, nodeSettings);
     }

@@ -24,6 +24,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,9 @@ public final class SimulatedClient {
 
     private final AccountRole role;
     private final SessionChecker checker;
-    private final SessionDriver driver;
+    private final IntFunction<SessionDriver> driverFactory;
     private final Instrument defaultInstrument;
+    private SessionDriver driver;
     private int site;
     private long lastRequestId;
     private @Nullable TrackedRequest<?> lastRequest;
@@ -48,7 +50,8 @@ public final class SimulatedClient {
         this.defaultInstrument = defaultInstrument;
         role = account.role();
         site = NodeId.parseSiteName(siteName);
-        driver = new SessionDriver(cluster, site, account.name(), checker);
+        driverFactory = siteId -> new SessionDriver(cluster, siteId, account.name(), checker);
+        driver = driverFactory.apply(site);
     }
 
     public AccountRole getRole() {
@@ -71,7 +74,7 @@ public final class SimulatedClient {
     /** Sends the request that {@code requestFactory} builds from the next request id. */
     public <R extends Request> TrackedRequest<R> send(LongFunction<R> requestFactory) {
         TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
-        driver.sendRequest(tracked.getRequest());
+        getDriver().sendRequest(tracked.getRequest());
         lastRequest = tracked;
         return tracked;
     }
@@ -79,16 +82,15 @@ public final class SimulatedClient {
     /** Sends a settled request again with its id, as a restarted application would. */
     public <R extends Request> TrackedRequest<R> repeat(TrackedRequest<R> original) {
         TrackedRequest<R> tracked = checker.trackRequest(original.getRequest(), site);
-        driver.sendRequest(original.getRequest());
+        getDriver().sendRequest(original.getRequest());
         return tracked;
     }
 
-    /** Repeats the last request once, if this site has executed it and it is settled. */
+    /** Repeats the last request once, if this site has given its final report. */
     void repeatLastRequest() {
         if (lastRequest != null
                 && lastRequest.getSite() == site
-                && lastRequest.isSettled()
-                && !lastRequest.getReports().isEmpty()) {
+                && lastRequest.getReports().stream().anyMatch(Report::terminal)) {
             repeat(lastRequest);
             lastRequest = null;
         }
@@ -115,18 +117,20 @@ public final class SimulatedClient {
     /** Reads the book, and checks that the answer is no older than anything this client has seen. */
     public CompletableFuture<Book> readBook(Instrument instrument) {
         Consumer<Cursor> cursorCheck = checker.beginRead(instrument.shard());
-        return driver.sendQuery(Queries.readBook(instrument, BOOK_DEPTH), book -> cursorCheck.accept(book.cursor()));
+        return getDriver()
+                .sendQuery(Queries.readBook(instrument, BOOK_DEPTH), book -> cursorCheck.accept(book.cursor()));
     }
 
     /** Reads the first page of this account's stable history, and checks it against the committed logs. */
     void readStableHistory(int shard) {
-        var _ = driver.sendQuery(
-                Queries.readHistory(HistoryQuery.ofShard(shard, HistoryView.STABLE)),
-                page -> checker.checkStableHistory(shard, page));
+        var _ = getDriver()
+                .sendQuery(
+                        Queries.readHistory(HistoryQuery.ofShard(shard, HistoryView.STABLE)),
+                        page -> checker.checkStableHistory(shard, page));
     }
 
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {
-        return driver.sendQuery(query);
+        return getDriver().sendQuery(query);
     }
 
     public void moveToSite(String siteName, MovePolicy policy) {
@@ -134,10 +138,18 @@ public final class SimulatedClient {
         if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
             checker.allowOlderState();
         }
-        driver.moveToSite(site, policy);
+        getDriver().moveToSite(site, policy);
     }
 
     public Fault stopReading() {
-        return driver.stopReading();
+        return getDriver().stopReading();
+    }
+
+    /** Starts a new session if retention has ended the previous one, as an application would. */
+    private SessionDriver getDriver() {
+        if (driver.isClosed()) {
+            driver = driverFactory.apply(site);
+        }
+        return driver;
     }
 }

@@ -12,6 +12,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
@@ -27,7 +28,7 @@ class CheckersTest {
     private static final Order ORDER = Order.buy(1, BOND, 100, 50);
 
     private final Scheduler scheduler = new Scheduler(1);
-    private final Checkers checkers = new Checkers(scheduler, new Recorder(scheduler, null));
+    private final Checkers checkers = new Checkers(ClusterSettings.DEFAULT, scheduler, new Recorder(scheduler, null));
     private final CommittedLogs logs = checkers.getLogs();
     private final EscrowChecker escrow = checkers.getEscrowChecker();
     private final RequestChecker requests = checkers.getRequestChecker();

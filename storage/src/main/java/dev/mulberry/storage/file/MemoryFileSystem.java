@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 public final class MemoryFileSystem implements FileSystem {
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
+    private long remainingChangeCount = Long.MAX_VALUE;
     private boolean shouldFailNextSync;
 
     @Override
@@ -46,6 +47,7 @@ public final class MemoryFileSystem implements FileSystem {
 
     @Override
     public void move(String source, String target) throws IOException {
+        beginChange(source);
         MemoryFile file = files.remove(source);
         if (file == null) {
             throw new NoSuchFileException(source);
@@ -54,7 +56,8 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
-    public void delete(String path) {
+    public void delete(String path) throws IOException {
+        beginChange(path);
         files.remove(path);
     }
 
@@ -127,6 +130,11 @@ public final class MemoryFileSystem implements FileSystem {
         shouldFailNextSync = shouldFail;
     }
 
+    /** Allows only {@code changeCount} more writes, truncations, syncs, moves and deletions, to stop a task midway. */
+    public void failAfterChanges(long changeCount) {
+        remainingChangeCount = changeCount;
+    }
+
     /** Keeps none, some or all of each file's unsynced sectors, as chosen by {@code random}. */
     public void losePower(RandomGenerator random) {
         files.values().forEach(file -> file.tearUnsyncedChanges(random));
@@ -137,6 +145,12 @@ public final class MemoryFileSystem implements FileSystem {
         MemoryFileSystem copy = new MemoryFileSystem();
         files.forEach((path, file) -> copy.setContents(path, file.copyContents()));
         return copy;
+    }
+
+    private void beginChange(String path) throws IOException {
+        if (remainingChangeCount-- <= 0) {
+            throw new IOException(path + ": No such device");
+        }
     }
 
     private MemoryFile getFile(String path) {
@@ -159,6 +173,7 @@ public final class MemoryFileSystem implements FileSystem {
 
         @Override
         public void write(long position, byte[] source, int offset, int length) throws IOException {
+            beginChange(path);
             long growthBytes = position + length - file.getSize();
             if (capacityBytes != Long.MAX_VALUE && growthBytes > getUsableBytes()) {
                 throw new IOException(path + ": No space left on device");
@@ -168,6 +183,7 @@ public final class MemoryFileSystem implements FileSystem {
 
         @Override
         public void sync() throws IOException {
+            beginChange(path);
             if (shouldFailNextSync) {
                 shouldFailNextSync = false;
                 file.discardUnsyncedChanges();
@@ -177,7 +193,8 @@ public final class MemoryFileSystem implements FileSystem {
         }
 
         @Override
-        public void truncate(long sizeBytes) {
+        public void truncate(long sizeBytes) throws IOException {
+            beginChange(path);
             file.truncate(sizeBytes);
         }
 
