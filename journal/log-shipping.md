@@ -50,3 +50,10 @@ then receives only what this one has committed, and both would wait forever.
   cannot log events now says so, and is treated as silent and fenced.
 - **A second copy of the restart state.** The rollback check first had its own messages for asking replicas whether they
   had restarted. Raft's recovery round already collects that, so they were removed.
+- **A replacement that started too early retired itself** (simulator seed 57). One survivor had not yet applied the
+  retirement and served it as the old incarnation. Having state, it then took the retirement for its own. An empty shard
+  now imports nothing until it knows its incarnation.
+- **A gap is not evidence of loss.** A stream was restarted after two round trips if later events had arrived. But recent
+  events travel on the live connection and overtake the backlog on the bulk one. After a 30 s cut on an overloaded host, one
+  node restarted its 42 streams 1,900 times, each time adding a window to the queue that it was waiting for. A backlog now
+  always gets the long timeout, and the timeout doubles while there is no progress.

@@ -65,7 +65,7 @@ final class ImportQueue {
         return receivedIndex;
     }
 
-    boolean hasGap() {
+    private boolean hasGap() {
         return !batchesAfterGap.isEmpty();
     }
 

@@ -71,7 +71,10 @@ final class LeaderSession {
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
-        importer.getSubscription(batch.origin()).onEventBatch(sourceSite, batch, events);
+        // An import would give a replacement state under its predecessor's incarnation, and it would retire itself.
+        if (!membership.isIncarnationUnknown()) {
+            importer.getSubscription(batch.origin()).onEventBatch(sourceSite, batch, events);
+        }
     }
 
     void onEvent(int origin, Event event) {
@@ -122,7 +125,8 @@ final class LeaderSession {
         // These decisions read the committed state, so they wait until the previous ones have been applied.
         if (shard.getProposedBytes() - shard.getUnappliedBytes() >= checkProposedBytes) {
             for (Peer peer : peers) {
-                membership.proposeChanges(peer.link);
+                membership.proposeChanges(
+                        peer.link, links.getThirdSiteLink(peer.link.getSite()).getSite());
                 peer.contact.proposeChanges(nowNanos);
             }
             checkProposedBytes = shard.getProposedBytes();

@@ -40,6 +40,7 @@ final class OriginImporter {
     private long requiredIndex;
     private long backlogLimitIndex = Long.MAX_VALUE;
     private long retryNanos;
+    private boolean isPaced = true;
     private boolean isDelayedByTimestamp;
 
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
@@ -72,6 +73,10 @@ final class OriginImporter {
     /** Returns whether the next event's timestamp is too far ahead of reference time. */
     boolean isDelayedByTimestamp() {
         return isDelayedByTimestamp;
+    }
+
+    void setPaced(boolean paced) {
+        isPaced = paced;
     }
 
     /** Holds back backlog events after {@code index}. Recent events are not affected. */
@@ -119,7 +124,7 @@ final class OriginImporter {
         if (isBacklog && (index > backlogLimitIndex || unappliedCount > MAX_UNAPPLIED_BACKLOG_EVENTS)) {
             return false;
         }
-        if (!pacer.tryAcquire(timestamp, nowNanos)) {
+        if (isPaced && !pacer.tryAcquire(timestamp, nowNanos)) {
             retryNanos = pacer.getResumeNanos();
             return false;
         }

@@ -94,12 +94,16 @@ final class ShardImporter {
     /** Does the periodic checks. Called every {@code intervalNanos}. */
     void checkProgress(long nowNanos, long intervalNanos) {
         updateBacklogLimits(nowNanos);
+        // A replacement site has no orders to leave room for until it has imported the history.
+        boolean isJoining = SiteMembership.isJoining(
+                shard.getEngine(), shard.getNodeContext().getSite());
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];
             ReceivedBatch batch = importer.getSubscription().getQueue().peekBatch();
             if (batch != null && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
                 importer.resetToCommitted();
             }
+            importer.setPaced(!isJoining);
             importer.getSubscription().checkProgress(nowNanos, intervalNanos);
             if (importer.isDelayedByTimestamp()) {
                 raiseTimestampAlarm(origin, nowNanos);

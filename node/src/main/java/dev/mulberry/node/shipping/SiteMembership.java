@@ -2,7 +2,6 @@ package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.control.SiteState;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -38,20 +37,31 @@ final class SiteMembership {
         return incarnation;
     }
 
-    /** Proposes the next step, if any, for the site at the other end of {@code link} and for this site. */
-    void proposeChanges(SiteLink link) {
+    static boolean isJoining(ShardEngine engine, int site) {
+        return engine.isAdmitted(site, engine.getIncarnation(site) + 1);
+    }
+
+    /** Returns whether the shard may belong to a replacement site that has yet to learn its incarnation. */
+    boolean isIncarnationUnknown() {
         ShardEngine engine = shard.getEngine();
-        if (engine.isRetired(localSite, getAdmittedIncarnation(engine, localSite))) {
+        return shard.getRaftGroup().isRollbackPossible()
+                && !engine.isAdmitted(localSite, 1)
+                && IntStream.range(0, NodeId.MAX_SITE_COUNT).allMatch(origin -> engine.getLastIndex(origin) == 0);
+    }
+
+    /** Proposes the next step, if any, for this site or for {@code thirdSite}. Either needs an answer from {@code peer}. */
+    void proposeChanges(SiteLink peer, int thirdSite) {
+        ShardEngine engine = shard.getEngine();
+        int incarnation = getAdmittedIncarnation(engine, localSite);
+        if (engine.isRetired(localSite, incarnation) || !peer.hasAnswered() || peer.isRetired(engine)) {
             return;
         }
-        if (link.hasAnswered() && !link.isRetired(engine)) {
-            followPeerView(engine, link.getView(localSite));
-        }
-        ReferenceData referenceData = shard.getNodeContext().getReferenceData();
-        // A replacement learns of earlier retirements from the logs, at the positions where the others applied them.
-        if (engine.getIncarnation(localSite)
-                == referenceData.getSiteState(localSite).incarnation()) {
-            followOrder(engine, link.getSite(), referenceData.getSiteState(link.getSite()));
+        SiteView view = peer.getView(localSite);
+        if (view.isRetired(incarnation)) {
+            leaveIncarnation(incarnation, view);
+        } else if (!isJoining(engine, localSite)) {
+            followOrder(
+                    engine, thirdSite, shard.getNodeContext().getReferenceData().getSiteState(thirdSite));
         }
     }
 
@@ -67,15 +77,8 @@ final class SiteMembership {
         }
     }
 
-    private void followPeerView(ShardEngine engine, SiteView view) {
-        int incarnation = getAdmittedIncarnation(engine, localSite);
-        if (!view.isRetired(incarnation)) {
-            return;
-        }
-        boolean isNew = shard.getRaftGroup().isRollbackPossible()
-                && !shard.getNodeContext().getReferenceData().isOwnInstallationRetired()
-                && IntStream.range(0, NodeId.MAX_SITE_COUNT).allMatch(origin -> engine.getLastIndex(origin) == 0);
-        if (!isNew) {
+    private void leaveIncarnation(int incarnation, SiteView view) {
+        if (!isIncarnationUnknown() || shard.getNodeContext().getReferenceData().isOwnInstallationRetired()) {
             LOG.error(
                     "Shard {} stops filling: incarnation {} of this site has been retired",
                     shard.getShardId(),

@@ -22,6 +22,7 @@ final class Subscription {
     /** A backlog queues behind other shards' on disk and on the bulk connection, where a resend would add to it. */
     private static final long BACKLOG_STALL_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final int MAX_BACKOFF_SHIFT = 2;
     private static final int MAX_WINDOW_GROWTH = 16;
     private static final int QUEUE_BYTES_PER_EVENT = 64;
 
@@ -40,6 +41,7 @@ final class Subscription {
     private long checkedCommittedIndex;
     private long checkedReceivedIndex;
     private long progressNanos;
+    private int backoffShift;
 
     Subscription(Shard shard, SiteLinks links, int origin) {
         this.shard = shard;
@@ -90,12 +92,14 @@ final class Subscription {
         long expectedIndex = Math.min(getLimitIndex(), getSourceProgress().committedIndex());
         if (queue.getReceivedIndex() != checkedReceivedIndex || queue.getReceivedIndex() >= expectedIndex) {
             checkedReceivedIndex = queue.getReceivedIndex();
+            backoffShift = 0;
             progressNanos = nowNanos;
         }
         SiteLink bestSource = chooseSource(nowNanos);
         if (bestSource.getSite() != source.getSite()
                 || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
             source = bestSource;
+            backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
             restartStream(nowNanos);
         }
     }
@@ -151,7 +155,7 @@ final class Subscription {
         boolean isBehind = LogProgress.isBacklog(
                 shard.getEngine().getLastTimestamp(origin), getSourceProgress().committedTimestamp());
         return 2 * source.getRoundTripNanos()
-                + (isBehind && !queue.hasGap() ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS);
+                + ((isBehind ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS) << backoffShift);
     }
 
     private void restartStream(long nowNanos) {

@@ -120,6 +120,17 @@ class SiteLossTest {
         }
     }
 
+    @Test
+    void replacementThatStartsBeforeTheRetirementWaitsAndThenJoins() {
+        sites.restartSite(C, List.of());
+        sites.runLoad(2_000, 1);
+        sites.orderSiteState(C, new SiteState(1, false));
+        sites.advanceMillis(4_000);
+
+        assertThat(sites.getEngine(C).getIncarnation(C)).isEqualTo(1);
+        assertThat(tryFill(C)).isTrue();
+    }
+
     private void replaceSite(int site, int newIncarnation) {
         sites.runLoad(50, 1);
         sites.network.isolateSite(site);

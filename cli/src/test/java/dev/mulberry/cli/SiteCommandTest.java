@@ -1,0 +1,172 @@
+package dev.mulberry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.RequestHandle;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Outcome;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.testbed.cluster.Fault;
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rehearses the loss and replacement of a site on real node processes, as {@code docs/sites.md} describes it. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SiteCommandTest {
+    private static final int NODES_PER_SITE = Integer.getInteger("site.nodeCount", 1);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+    private static final long PRICE = 100;
+
+    private final String secret = Secrets.generateSecret();
+    private LocalCluster cluster;
+    private MulberryClient client;
+    private Instrument instrument;
+
+    @BeforeEach
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.builder(directory)
+                .nodesPerSite(NODES_PER_SITE)
+                .replicaCount(NODES_PER_SITE)
+                .shardCount(2)
+                .nodeSetting("cores", "1")
+                .build());
+        cluster.waitUntilReady(READY_TIMEOUT);
+        client = MulberryClient.create(cluster.getConfiguration().getAuthorityCertificateFile());
+        Session operator = openSession(0, "operator", cluster.getConfiguration().readOperatorSecret());
+        Administration administration = new Administration(operator);
+        administration.loadInstruments(List.of("ACME")).join();
+        administration
+                .loadAccounts(List.of(
+                        new AccountDefinition("dealer", AccountRole.DEALER, secret),
+                        new AccountDefinition("trader", AccountRole.TRADER, secret)))
+                .join();
+        instrument = operator.findInstrument("ACME").join();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        CloseHelper.closeAll(client, cluster);
+    }
+
+    @Test
+    void lostSiteIsRetiredRejectedAndReplaced() throws Exception {
+        Session dealer = openSession(0, "dealer", secret);
+        dealer.submit(Post.offer(dealer.nextRequestId(), instrument, PRICE, 9_000))
+                .getConfirmation()
+                .join();
+        Session trader = openSession(2, "trader", secret);
+        EventId confirmedFill = waitForFill(trader)
+                .getConfirmation()
+                .join()
+                .getFills()
+                .getFirst()
+                .eventId();
+        assertThat(runCommand(1, "site", "retire", "c")).contains("is healthy");
+
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+        EventId lostFill =
+                waitForFill(trader).getOutcome().join().getFills().getFirst().eventId();
+        String output = runCommand(0, "site", "retire", "c", "--force", "--json");
+        String cutoffs = runCommand(0, "site", "cutoffs", "c", "--json", "--site", "b");
+        long cutoffIndex = new ObjectMapper()
+                .readTree(cutoffs.lines().toList().get(instrument.shard()))
+                .get("cutoff_index")
+                .asLong();
+        assertThat(output).contains(cutoffs);
+        assertThat(cutoffIndex)
+                .isBetween(
+                        LogPosition.getIndex(confirmedFill.position()), LogPosition.getIndex(lostFill.position()) - 1);
+        assertThat(dealer.getQuota(instrument).join().getFirst().inDoubt()).isPositive();
+
+        cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        waitForOutcome(trader, outcome -> outcome.reason() == Reason.SITE_RETIRED);
+        trader.close();
+
+        replaceNodesOfSiteC();
+        EventId newFill = waitForFill(openSession(2, "trader", secret))
+                .getConfirmation()
+                .join()
+                .getFills()
+                .getFirst()
+                .eventId();
+        assertThat(LogPosition.getIncarnation(newFill.position())).isEqualTo(1);
+        assertThat(runCommand(0, "site", "cutoffs", "c", "--json")).isEqualTo(cutoffs);
+        assertThat(cluster.getFailures()).isEmpty();
+    }
+
+    private void replaceNodesOfSiteC() throws InterruptedException {
+        List<String> nodeNames = IntStream.rangeClosed(1, NODES_PER_SITE)
+                .mapToObj(number -> "c" + number)
+                .toList();
+        nodeNames.forEach(name -> cluster.applyFault(new Fault(Fault.Kind.WIPE, name)));
+        assertThat(runCommand(0, "site", "join", "c")).contains("incarnation 1");
+        for (String name : nodeNames) {
+            runCommand(0, "node", "bootstrap", "--name", name);
+            cluster.applyFault(new Fault(Fault.Kind.RESTART, name));
+        }
+        cluster.waitUntilReady(READY_TIMEOUT);
+    }
+
+    private Session openSession(int site, String account, String accountSecret) {
+        return client.connect(
+                        cluster.getConfiguration().getClientAddresses(site), SessionOptions.of(account, accountSecret))
+                .join();
+    }
+
+    private RequestHandle waitForFill(Session trader) {
+        return waitForOutcome(trader, outcome -> outcome.getFilledQuantity() > 0);
+    }
+
+    /** Buys one unit at a time until an order has the expected outcome. */
+    private RequestHandle waitForOutcome(Session trader, Predicate<Outcome> isExpected) {
+        RequestHandle order;
+        do {
+            order = trader.submit(Order.buy(trader.nextRequestId(), instrument, PRICE, 1));
+        } while (!isExpected.test(order.getOutcome().join()));
+        return order;
+    }
+
+    /** Returns the command's standard output and standard error. */
+    private String runCommand(int expectedExitCode, String... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        String[] allArguments = Stream.concat(
+                        Stream.of(arguments),
+                        Stream.of("--config", cluster.getConfigurationFile().toString()))
+                .toArray(String[]::new);
+        int exitCode = MulberryCommand.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(allArguments);
+        assertThat(exitCode).as("exit code, with output: %s", output).isEqualTo(expectedExitCode);
+        return output.toString();
+    }
+}
