@@ -122,7 +122,7 @@ final class Confirmations {
 
     private void sendConfirmation(ReportStream stream, int origin, long position) {
         if (position != LogPosition.START) {
-            FrameWriter output = stream.session.getOutput();
+            FrameWriter output = stream.session.getDeferredOutput();
             output.endFrame(output.beginFrame(encoder)
                     .shard(shardId)
                     .origin((short) origin)

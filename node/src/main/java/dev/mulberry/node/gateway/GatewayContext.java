@@ -6,10 +6,8 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestRejectedEncoder;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
-    private final List<Session> sessionsToFlush = new ArrayList<>();
+    private final WriteScheduler writeScheduler;
     /** Bounded by the number of accounts. Entries stay, so that reconnecting does not reset a rate limit. */
     private final Int2ObjectHashMap<AccountState> accountsById = new Int2ObjectHashMap<>();
 
@@ -32,6 +30,7 @@ final class GatewayContext {
     GatewayContext(NodeContext node, LoopContext loop) {
         this.node = node;
         this.loop = loop;
+        writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
     }
 
     NodeContext getNode() {
@@ -96,8 +95,7 @@ final class GatewayContext {
         commandPool.releaseCommand(command);
     }
 
-    /** Returns the mutable list of sessions that have output, or have closed, since the last poll. */
-    List<Session> getSessionsToFlush() {
-        return sessionsToFlush;
+    WriteScheduler getWriteScheduler() {
+        return writeScheduler;
     }
 }

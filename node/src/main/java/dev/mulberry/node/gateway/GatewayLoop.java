@@ -118,11 +118,11 @@ public final class GatewayLoop implements ClientAcceptor {
         deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryRouter.poll(nowNanos));
         // Closed sessions give the channels work, and the channels' timeouts give sessions output.
-        sessions.flushSessions();
+        sessions.flushSessions(nowNanos);
         for (int shardId = 0; shardId < channels.size(); shardId++) {
             deadlineNanos = Math.min(deadlineNanos, channels.get(shardId).poll(nowNanos));
         }
-        return context.getSessionsToFlush().isEmpty() ? deadlineNanos : nowNanos;
+        return Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
     }
 
     private void onFeedMessage(ShardChannel channel, int templateId) {

@@ -174,8 +174,10 @@ final class ReportDispatcher {
                 continue;
             }
             stream.delivered.set(origin, position);
-            reportWriter.writeReports(session.getOutput(), session.getReportAccountId(), origin, position, event);
-            if (origin == site && event.getType() == EventType.FILL) {
+            boolean fill = event.getType() == EventType.FILL;
+            FrameWriter output = fill && origin != site ? session.getDeferredOutput() : session.getOutput();
+            reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
+            if (fill && origin == site) {
                 confirmations.addLocalFill(stream, position);
             }
         }

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one client connection. Output accumulates during a poll and is written once at its end. Closing takes
- * effect at the same point, so any code may close a session while it iterates over sessions.
+ * The state of one client connection. Output accumulates and is written at most once per poll. Closing takes
+ * effect at the end of the poll, so any code may close a session while it iterates over sessions.
  */
 final class Session {
     /** Above this much unsent output, reports and query results stay in history until the client has read more. */
@@ -23,6 +23,7 @@ final class Session {
     /** Only answers that cannot wait, such as rejections, can take the output this far. The session is then closed. */
     private static final int MAX_UNSENT_BYTES = 16 << 20;
 
+    private static final int MAX_DEFERRED_BYTES = 3 * 1024;
     private static final int MAX_IDLE_BUFFER_BYTES = 16 * 1024;
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
@@ -35,6 +36,7 @@ final class Session {
     private long unsentBytes;
 
     private boolean flushScheduled;
+    private long deferredUntilNanos = Loop.NO_DEADLINE;
     private boolean recentlyFlushed;
     private boolean closed;
     private long silenceTimeoutNanos = LOGON_TIMEOUT_NANOS;
@@ -150,6 +152,20 @@ final class Session {
         return output;
     }
 
+    /** Returns the same writer for output that may wait; see {@link WriteScheduler}. */
+    FrameWriter getDeferredOutput() {
+        if (output.getLength() >= MAX_DEFERRED_BYTES) {
+            scheduleFlush();
+        } else if (!flushScheduled && deferredUntilNanos == Loop.NO_DEADLINE) {
+            deferredUntilNanos = context.getWriteScheduler().addDeferredSession(this, context.getNowNanos());
+        }
+        return output;
+    }
+
+    boolean isDeferredUntil(long dueNanos) {
+        return !closed && deferredUntilNanos == dueNanos;
+    }
+
     void rejectQuery(long queryId, Rejection rejection) {
         rejection.writeQueryRejected(getOutput(), queryId);
     }
@@ -192,6 +208,7 @@ final class Session {
         } else {
             sendOutput();
             flushScheduled = false;
+            deferredUntilNanos = Loop.NO_DEADLINE;
             recentlyFlushed = true;
         }
     }
@@ -199,7 +216,7 @@ final class Session {
     private void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
-            context.getSessionsToFlush().add(this);
+            context.getWriteScheduler().addUrgentSession(this);
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
 final class SessionRegistry {
@@ -40,6 +41,7 @@ final class SessionRegistry {
     private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ArrayDeque<Session> sweepOrder = new ArrayDeque<>();
+    private final Consumer<Session> closeHandler = this::removeSession;
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private final BookSubscriptions books;
@@ -125,16 +127,8 @@ final class SessionRegistry {
         return sweepOrder.isEmpty() ? Loop.NO_DEADLINE : nextSweepNanos;
     }
 
-    void flushSessions() {
-        List<Session> sessions = context.getSessionsToFlush();
-        for (int i = 0; i < sessions.size(); i++) {
-            Session session = sessions.get(i);
-            session.flush();
-            if (session.isClosed()) {
-                removeSession(session);
-            }
-        }
-        sessions.clear();
+    void flushSessions(long nowNanos) {
+        context.getWriteScheduler().flushSessions(nowNanos, closeHandler);
     }
 
     private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis) {

@@ -1,0 +1,77 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.node.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * Decides when each session's output is written. With a connection per account, writes are the largest cost of an order.
+ *
+ * <p>Answers and local fills are written at the end of the poll. Confirmations and other sites' fills have already spent
+ * tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. They also arrive in
+ * bursts, and writing only a few per poll keeps such a burst from delaying new orders.
+ */
+final class WriteScheduler {
+    private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** A busy loop polls within this much anyway, so deferred output causes no wake-up of its own. */
+    private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final int MAX_EARLY_WRITES_PER_POLL = 8;
+
+    private final List<Session> urgentSessions = new ArrayList<>();
+    /** Holds a session once per deferral within the delay. An entry is stale if the session was written since. */
+    private final ArrayDeque<Session> deferredSessions = new ArrayDeque<>();
+
+    private final LongArrayQueue dueTimesNanos = new LongArrayQueue();
+    private final LongAdder writeCounter;
+
+    WriteScheduler(LongAdder writeCounter) {
+        this.writeCounter = writeCounter;
+    }
+
+    void addUrgentSession(Session session) {
+        urgentSessions.add(session);
+    }
+
+    /** Returns the time from which the session's output is due. */
+    long addDeferredSession(Session session, long nowNanos) {
+        deferredSessions.add(session);
+        dueTimesNanos.addLong(nowNanos + MIN_DELAY_NANOS);
+        return nowNanos + MIN_DELAY_NANOS;
+    }
+
+    void flushSessions(long nowNanos, Consumer<Session> closeHandler) {
+        int writeCount = 0;
+        for (; writeCount < urgentSessions.size(); writeCount++) {
+            Session session = urgentSessions.get(writeCount);
+            session.flush();
+            if (session.isClosed()) {
+                closeHandler.accept(session);
+            }
+        }
+        urgentSessions.clear();
+        int earlyWriteLimit = writeCount + MAX_EARLY_WRITES_PER_POLL;
+        while (!dueTimesNanos.isEmpty()
+                && dueTimesNanos.peekLong() + (writeCount < earlyWriteLimit ? 0 : TIMER_SLACK_NANOS) <= nowNanos) {
+            Session session = deferredSessions.remove();
+            if (session.isDeferredUntil(dueTimesNanos.pollLong())) {
+                session.flush();
+                writeCount++;
+            }
+        }
+        writeCounter.add(writeCount);
+    }
+
+    long getDeadlineNanos() {
+        if (!urgentSessions.isEmpty()) {
+            return 0;
+        }
+        return dueTimesNanos.isEmpty() ? Loop.NO_DEADLINE : dueTimesNanos.peekLong() + TIMER_SLACK_NANOS;
+    }
+}
