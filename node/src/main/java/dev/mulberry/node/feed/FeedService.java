@@ -12,12 +12,15 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the gateway loops of a site while this replica leads its shard.
@@ -30,6 +33,7 @@ public final class FeedService implements ShardService {
     /** The longest interval between the batches of a healthy gateway. */
     public static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final Logger LOG = LoggerFactory.getLogger(FeedService.class);
     private static final long SUBSCRIPTION_TIMEOUT_NANOS = 4 * KEEPALIVE_INTERVAL_NANOS;
 
     private final List<Subscription> openSubscriptions = new ArrayList<>();
@@ -60,7 +64,18 @@ public final class FeedService implements ShardService {
 
     @Override
     public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
-        int templateId = reader.openBatch(buffer, offset, length);
+        try {
+            dispatchMessage(source, reader.openBatch(buffer, offset, length));
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
+            LOG.warn("Malformed message from {}", Address.formatAddress(source), e);
+            Subscription subscription = subscriptionsByGateway.get(source);
+            if (subscription != null) {
+                subscription.close();
+            }
+        }
+    }
+
+    private void dispatchMessage(int source, int templateId) {
         if (templateId == RequestBatchDecoder.TEMPLATE_ID) {
             onRequestBatch(source, reader.decode(batchDecoder));
         } else if (templateId == QueryDecoder.TEMPLATE_ID) {

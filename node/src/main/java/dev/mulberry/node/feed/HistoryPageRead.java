@@ -43,7 +43,7 @@ final class HistoryPageRead {
         this.step = step;
         queryId = query.queryId();
         instrumentId = query.instrumentId();
-        maxEventCount = query.maxEventCount();
+        maxEventCount = Math.max(1, query.maxEventCount());
         Cursor requestedAfter = Cursor.of(query::after);
         after = requestedAfter.countEvents() == 0 ? history.getStart() : requestedAfter;
         frontier = step.shard().getEngine().getFrontier();

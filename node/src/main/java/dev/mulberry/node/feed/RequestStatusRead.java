@@ -45,21 +45,32 @@ final class RequestStatusRead {
     }
 
     void start() {
-        if (!duplicate) {
+        int site = step.shard().getNodeContext().getSite();
+        long firstIndex = duplicate
+                ? LogPosition.getIndex(step.duplicatePosition())
+                : step.shard().getEngine().findFirstEventIndex(step.accountId(), requestId, instrumentId);
+        if (firstIndex == 0) {
             searchHistory(step.continuation(), Long.MIN_VALUE);
             return;
         }
-        int site = step.shard().getNodeContext().getSite();
-        long firstIndex = LogPosition.getIndex(step.duplicatePosition());
         history.getLog(site).read(HistoryQuery.ofRange(firstIndex, Long.MAX_VALUE, MAX_ADJACENT_BYTES), page -> {
             if (page.getEventCount() == 0) {
                 sendFailure(MergedHistory.getFailure(page));
-            } else if (!trySendAdjacentAnswer(site, page)) {
-                Cursor after = new Cursor().set(site, step.duplicatePosition() - 1);
-                searchHistory(
-                        after.advanceTo(step.continuation()), page.getEvent(0).getTimestamp());
+            } else if (!duplicate || !trySendAdjacentAnswer(site, page)) {
+                searchFrom(history.copyEvent(site, page.getEvent(0)));
             }
         });
+    }
+
+    /** A request that a cancel overtook is posted or rejected. Its status includes that earlier cancel. */
+    private void searchFrom(LoggedEvent first) {
+        EventType type = first.decodeInto(event).getType();
+        if (!duplicate && (type == EventType.POSTED || type == EventType.REJECTED)) {
+            searchHistory(step.continuation(), Long.MIN_VALUE);
+        } else {
+            Cursor after = new Cursor().set(first.origin(), first.position() - 1);
+            searchHistory(after.advanceTo(step.continuation()), first.timestamp());
+        }
     }
 
     private boolean trySendAdjacentAnswer(int site, HistoryPage page) {

@@ -16,6 +16,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
+    private static final int OUTPUT_BUDGET_BYTES = 128 << 20;
+    private static final int MIN_OUTPUT_SHARE_COUNT = 8;
+    private static final int MIN_PAUSE_THRESHOLD_BYTES = 4096;
+
     private final WriteScheduler writeScheduler;
     /** Bounded by the number of accounts. Entries stay, so that reconnecting does not reset a rate limit. */
     private final Int2ObjectHashMap<AccountState> accountsById = new Int2ObjectHashMap<>();
@@ -26,22 +30,44 @@ final class GatewayContext {
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
     private final NodeContext node;
     private final LoopContext loop;
+    private int pauseThresholdBytes;
 
     GatewayContext(NodeContext node, LoopContext loop) {
         this.node = node;
         this.loop = loop;
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
+        updatePauseThreshold();
     }
 
     NodeContext getNode() {
         return node;
     }
 
+    /**
+     * Returns the unsent output above which a session's reports and query results stay in history until it has read more.
+     * Sessions share one budget, so a few fast connections get deep buffers and thousands of slow ones stay bounded.
+     */
+    int getPauseThresholdBytes() {
+        return pauseThresholdBytes;
+    }
+
+    void addSubscribedSession(Session session) {
+        subscribedSessions.add(session);
+        getAccountState(session.getReportAccountId()).getSubscribers().add(session);
+        updatePauseThreshold();
+    }
+
+    void removeSubscribedSession(Session session) {
+        subscribedSessions.remove(session);
+        getAccountState(session.getReportAccountId()).getSubscribers().remove(session);
+        updatePauseThreshold();
+    }
+
     CommandPool getCommandPool() {
         return commandPool;
     }
 
-    /** Returns the mutable set of sessions that have report streams. */
+    /** Returns the sessions that have report streams. */
     Set<Session> getSubscribedSessions() {
         return subscribedSessions;
     }
@@ -97,5 +123,11 @@ final class GatewayContext {
 
     WriteScheduler getWriteScheduler() {
         return writeScheduler;
+    }
+
+    private void updatePauseThreshold() {
+        int shareBytes = OUTPUT_BUDGET_BYTES / Math.max(MIN_OUTPUT_SHARE_COUNT, subscribedSessions.size());
+        // Scaled twice, because a simulation has fewer sessions as well as less output.
+        pauseThresholdBytes = scaleSize(scaleSize(shareBytes, 0), MIN_PAUSE_THRESHOLD_BYTES);
     }
 }

@@ -46,9 +46,14 @@ final class ReplayScheduler {
         return waitingStreams.isEmpty() && groupsByReplayId.isEmpty();
     }
 
-    /** Returns the streams that asked for the page. The caller adds those that need another. */
+    /** Returns the streams that asked for the page and still have room for it. The caller adds those that need more. */
     List<ReportStream> takeGroup(long replayId) {
-        return Objects.requireNonNullElse(groupsByReplayId.remove(replayId), List.of());
+        List<ReportStream> writableStreams = new ArrayList<>();
+        for (ReportStream stream :
+                Objects.requireNonNullElse(groupsByReplayId.remove(replayId), List.<ReportStream>of())) {
+            (stream.session.isWritable() ? writableStreams : waitingStreams).add(stream);
+        }
+        return writableStreams;
     }
 
     void clear() {

@@ -17,11 +17,9 @@ import org.jspecify.annotations.Nullable;
  * effect at the end of the poll, so any code may close a session while it iterates over sessions.
  */
 final class Session {
-    /** Above this much unsent output, reports and query results stay in history until the client has read more. */
-    private static final int PAUSE_THRESHOLD_BYTES = 1 << 20;
 
-    /** Only answers that cannot wait, such as rejections, can take the output this far. The session is then closed. */
-    private static final int MAX_UNSENT_BYTES = 16 << 20;
+    /** Only answers that cannot wait, such as rejections, take the output this far beyond the pause threshold. */
+    private static final int MAX_EXCESS_BYTES = 8 << 20;
 
     private static final int MAX_DEFERRED_BYTES = 3 * 1024;
     private static final int MAX_IDLE_BUFFER_BYTES = 16 * 1024;
@@ -30,7 +28,7 @@ final class Session {
 
     private final GatewayContext context;
     private final ClientConnection connection;
-    private final int pauseThresholdBytes;
+
     private FrameWriter output = new FrameWriter();
     /** An upper bound on the connection's unsent bytes, which saves a call per report. */
     private long unsentBytes;
@@ -51,7 +49,7 @@ final class Session {
     Session(GatewayContext context, ClientConnection connection) {
         this.context = context;
         this.connection = connection;
-        pauseThresholdBytes = context.scaleSize(PAUSE_THRESHOLD_BYTES, 4096);
+
         lastReceiveNanos = context.getNowNanos();
     }
 
@@ -172,12 +170,14 @@ final class Session {
 
     /** Returns whether the client reads fast enough to be sent more reports or query results. */
     boolean isWritable() {
-        return !closed && isOutputBelow(pauseThresholdBytes);
+        return !closed && isOutputBelow(context.getPauseThresholdBytes());
     }
 
     void closeIfOverflowing() {
-        if (!isOutputBelow(MAX_UNSENT_BYTES)) {
-            logOut(Reason.SLOW_CONSUMER, "the client has not read " + MAX_UNSENT_BYTES + " bytes of answers");
+        if (!isOutputBelow(context.getPauseThresholdBytes() + MAX_EXCESS_BYTES)) {
+            logOut(
+                    Reason.SLOW_CONSUMER,
+                    "the client has not read " + (unsentBytes + output.getLength()) + " bytes of answers");
         }
     }
 

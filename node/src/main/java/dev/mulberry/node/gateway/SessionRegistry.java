@@ -160,8 +160,7 @@ final class SessionRegistry {
             unconfirmedByShard[entry.shard()].set(entry.origin(), entry.position());
         }
         session.createStreams(channels.size(), accountId, request.cancelOnDisconnectMillis());
-        context.getSubscribedSessions().add(session);
-        context.getAccountState(accountId).getSubscribers().add(session);
+        context.addSubscribedSession(session);
         cursorsByShard.forEach((shardId, cursor) -> {
             session.getStream(shardId).delivered.advanceTo(cursor);
             session.getStream(shardId).state = ReportStream.State.REPLAYING;
@@ -198,10 +197,8 @@ final class SessionRegistry {
     private void removeSession(Session session) {
         context.getCounter("gateway_connections_closed").increment();
         books.removeSession(session);
-        if (context.getSubscribedSessions().remove(session)) {
-            context.getAccountState(session.getReportAccountId())
-                    .getSubscribers()
-                    .remove(session);
+        if (session.isSubscribed()) {
+            context.removeSubscribedSession(session);
             channels.forEach(channel -> channel.removeSession(session));
         }
     }

@@ -151,14 +151,34 @@ class AccessControlTest extends VenueFixture {
         SplittableRandom random = new SplittableRandom(1);
         venue.gatewayInputFilter =
                 bytes -> random.nextInt(10) == 0 ? Arrays.copyOf(bytes, bytes.length - random.nextInt(1, 8)) : bytes;
+        venue.leaderInputFilter = venue.gatewayInputFilter;
         for (int requestId = 1; requestId <= 500; requestId++) {
             trader.buy(requestId, 0, 1);
             trader.queryBook(0, 0);
             venue.runMillis(2);
         }
         venue.gatewayInputFilter = UnaryOperator.identity();
+        venue.leaderInputFilter = UnaryOperator.identity();
         venue.runMillis(1000);
         assertThat(trader.reports).hasSize(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsNoLoopOnFuzzedFeedMessages(boolean towardLeader) {
+        SplittableRandom random = new SplittableRandom(1);
+        UnaryOperator<byte[]> fuzzer = bytes -> random.nextInt(8) == 0 ? mutateBytes(bytes, random) : bytes;
+        venue.leaderInputFilter = towardLeader ? fuzzer : UnaryOperator.identity();
+        venue.gatewayInputFilter = towardLeader ? UnaryOperator.identity() : fuzzer;
+        for (int round = 0; round < 200; round++) {
+            FakeClient client =
+                    venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
+            // Query results pass through the gateway undecoded, so this client discards its input.
+            client.closed = true;
+            MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(client));
+            venue.runMillis(10);
+            client.disconnect();
+        }
     }
 
     private static byte[] mutateBytes(byte[] bytes, SplittableRandom random) {

@@ -47,6 +47,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     boolean shipping = true;
     UnaryOperator<byte[]> gatewayInputFilter = UnaryOperator.identity();
+    UnaryOperator<byte[]> leaderInputFilter = UnaryOperator.identity();
 
     private record Message(int source, int destination, DirectBuffer bytes) {}
 
@@ -164,7 +165,9 @@ final class FakeVenue implements TimeSource, Transport {
         byte[] bytes = copyBytes(buffer, offset, length);
         boolean toGateway = Address.getRole(destination) == LoopRole.GATEWAY;
         return messages.add(new Message(
-                source, destination, new UnsafeBuffer(toGateway ? gatewayInputFilter.apply(bytes) : bytes)));
+                source,
+                destination,
+                new UnsafeBuffer((toGateway ? gatewayInputFilter : leaderInputFilter).apply(bytes))));
     }
 
     private void shipEvents(int shardId) {
