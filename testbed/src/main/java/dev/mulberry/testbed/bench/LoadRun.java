@@ -36,7 +36,9 @@ import java.util.function.IntPredicate;
 /** One generator's pass over a ready cluster: set-up, load, drain and verification. It produces the record to check. */
 final class LoadRun {
     private static final Duration OPEN_DELAY = Duration.ofMillis(500);
-    private static final int REQUESTS_PER_SECOND_PER_THREAD = 40_000;
+
+    /** With thousands of connections, each request costs its own TLS records and system calls. */
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 10_000;
 
     /** Longer than the client library's request timeout, which ends every request but a cancel. */
     private static final ProgressWait ANSWER_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofSeconds(35));
@@ -144,7 +146,10 @@ final class LoadRun {
             return options.threadCount();
         }
         int timedCount = schedule.requests().getCount() - schedule.requests().findFirstIndex(0);
-        double requestsPerSecond = timedCount * 1e9 / schedule.durationNanos();
+        double requestsPerSecond = timedCount
+                * 1e9
+                / schedule.durationNanos()
+                / options.partition().count();
         int coreCount = Runtime.getRuntime().availableProcessors();
         int maxThreadCount = Math.max(1, target instanceof LocalTarget ? coreCount / 4 : coreCount - 1);
         return Math.clamp((long) Math.ceil(requestsPerSecond / REQUESTS_PER_SECOND_PER_THREAD), 1, maxThreadCount);

@@ -28,8 +28,8 @@ final class LoadLoop {
     /** Bounds the timer wake-ups, whose cost would otherwise be taken from nodes on the same host. */
     private static final long MIN_TIMER_NANOS = 50_000;
 
-    /** Lets the loop read answers while it works off a backlog. */
-    private static final int MAX_REQUESTS_PER_TIMER = 512;
+    /** Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write. */
+    private static final int MAX_REQUESTS_PER_TIMER = 16_384;
 
     private static final long SET_UP_RETRY_MILLIS = 50;
 

@@ -15,10 +15,12 @@ import dev.mulberry.testbed.record.Schedule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.agrona.collections.LongArrayList;
 
@@ -51,6 +53,7 @@ public final class TraceReader {
     private final RequestTable requests = new RequestTable();
     private final Map<String, Integer> accountIndexes = new LinkedHashMap<>();
     private final Map<String, Integer> instrumentIndexes = new LinkedHashMap<>();
+    private final Set<String> upperCaseSymbols = new HashSet<>();
     private final LongArrayList lastRequestIds = new LongArrayList();
     private long lastTimeMicros = -MAX_TIME_MICROS;
 
@@ -114,6 +117,10 @@ public final class TraceReader {
             if (!Instrument.isValidSymbol(symbol)) {
                 throw new IllegalArgumentException("instrument '" + symbol + "' must be 1 to "
                         + Protocol.MAX_SYMBOL_LENGTH + " printable ASCII characters");
+            }
+            if (!upperCaseSymbols.add(symbol.toUpperCase(Locale.ROOT))) {
+                throw new IllegalArgumentException(
+                        "instrument '" + symbol + "' differs from an earlier one only in letter case");
             }
             return instrumentIndexes.size();
         });
