@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "history",
         description =
                 "Show an instrument's events in the order that all sites agree on. Only operators see other accounts.",
-        subcommands = {HistoryCommand.DigestCommand.class})
+        subcommands = {HistoryCommand.DigestCommand.class, ExportCommand.class})
 final class HistoryCommand extends SessionCommand {
     // Optional for picocli, which would otherwise demand it before a subcommand as well.
     @Parameters(arity = "0..1", paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
