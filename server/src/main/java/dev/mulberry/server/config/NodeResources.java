@@ -15,6 +15,7 @@ public record NodeResources(
         int gatewayLoopCount,
         int heapMebibytes,
         int logMebibytes,
+        Duration historyRetention,
         Duration maxWarmUpTime,
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
@@ -28,7 +29,7 @@ public record NodeResources(
     }
 
     public NodeSettings getNodeSettings() {
-        return new NodeSettings(shardLoopCount, gatewayLoopCount, (long) logMebibytes << 20, 1);
+        return new NodeSettings(shardLoopCount, gatewayLoopCount, (long) logMebibytes << 20, 1, historyRetention);
     }
 
     public int getHandshakeThreadCount() {

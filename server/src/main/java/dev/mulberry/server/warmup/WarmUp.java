@@ -42,8 +42,11 @@ public final class WarmUp {
         try {
             IoUtil.delete(scratchDirectory.toFile(), false);
             ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(scratchDirectory);
-            runRound(configuration, timeSource, startNanos);
-            long reportCount = runRound(configuration, timeSource, startNanos + maxDuration.toNanos());
+            long reportCount;
+            try (var _ = new LogFilter()) {
+                runRound(configuration, timeSource, startNanos);
+                reportCount = runRound(configuration, timeSource, startNanos + maxDuration.toNanos());
+            }
             long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LOGGER.info("warmed up in {} ms with {} execution reports", elapsedMillis, reportCount);
         } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
