@@ -5,8 +5,8 @@ import dev.mulberry.raft.RaftStatus.WaitReason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica without a floor. It answers recovery requests, but neither votes nor acknowledges. One that does not know
- * itself to be a member is passive: it runs no timer until a member contacts it.
+ * A replica without a floor. It answers recovery requests, but neither votes nor acknowledges. One that has no log and
+ * does not know itself to be a member is passive: it runs no timer until a member contacts it.
  */
 final class Recovering implements Role {
     private final ReplicaState state;
@@ -60,7 +60,7 @@ final class Recovering implements Role {
         long deadlineNanos = survey.isComplete() ? state.nowNanos : survey.poll();
         if (survey.isComplete()) {
             followInTerm(survey.getHighestTerm());
-        } else if (!survey.isMember() && state.nowNanos >= contactDeadlineNanos) {
+        } else if (!survey.isMember() && state.log.getLastIndex() == 0 && state.nowNanos >= contactDeadlineNanos) {
             survey = null;
             return RaftGroup.NO_DEADLINE;
         }

@@ -29,7 +29,7 @@ final class RecoveryState {
 
     void setFloor(LogPosition position) {
         logLost = isLogLost();
-        floor = LogPosition.max(position, persistent.getRemoval().getPosition());
+        floor = position;
     }
 
     void clearFloor() {

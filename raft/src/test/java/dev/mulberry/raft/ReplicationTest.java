@@ -25,6 +25,22 @@ class ReplicationTest {
     }
 
     @Test
+    void commitsEntriesOfAnEarlierTermOnlyThroughAnEntryOfItsOwn() {
+        cluster.isolate(1);
+        for (int number = 0; number < 200; number++) {
+            cluster.propose(leader);
+        }
+        cluster.runForMillis(5);
+        RaftStatus before = leader.getStatus();
+        cluster.nodes.forEach(node -> node.restartOn(node.disk));
+        cluster.healNetwork();
+
+        cluster.runUntil(() -> leader.group.getCommitIndex() > before.commitIndex());
+
+        assertThat(leader.group.getCommitIndex()).isGreaterThan(before.lastIndex());
+    }
+
+    @Test
     void commitsABatchWithOneMessageEachWayPerFollower() {
         cluster.runForMillis(1);
         cluster.eventCounts.clear();

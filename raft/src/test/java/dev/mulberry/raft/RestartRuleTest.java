@@ -7,6 +7,7 @@ import dev.mulberry.raft.RaftStatus.RoleName;
 import dev.mulberry.raft.RaftStatus.WaitReason;
 import dev.mulberry.raft.codec.AppendDecoder;
 import dev.mulberry.raft.codec.RecoveryRequestDecoder;
+import dev.mulberry.raft.codec.TimeoutNowDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,12 +105,54 @@ class RestartRuleTest {
         long commandId = cluster.commitCommand();
 
         getNode(1).restartOn(oldDisk);
+        getNode(2).restartOn(getNode(2).disk);
         cluster.healNetwork();
         cluster.isolate(4, 5);
         cluster.runForMillis(SEVERAL_ELECTIONS_MILLIS);
 
         assertThat(cluster.nodes.subList(0, 3)).noneMatch(TestNode::isServingLeader);
         assertThat(getNode(1).getStatus().awaitedNodeIds()).containsExactly(4, 5);
+        assertSurvivesHeal(commandId);
+        cluster.runUntil(() -> !getNode(2).group.isMember());
+    }
+
+    @Test
+    void oldDiskDoesNotVoteTwiceInATerm() {
+        TestDisk oldDisk = getNode(1).disk.copyDurable();
+        cluster.dropMessages(message -> message.senderId() == 2 && message.hasTemplate(AppendDecoder.TEMPLATE_ID));
+        List<TestCluster.Message> timeouts =
+                cluster.holdMessages(message -> message.hasTemplate(TimeoutNowDecoder.TEMPLATE_ID));
+        cluster.dropMessages(message -> message.involves(2) && message.involves(3));
+        getNode(1).group.transferLeadership(2);
+        cluster.runUntil(() -> !timeouts.isEmpty());
+        cluster.deliver(timeouts.getFirst());
+        cluster.runUntil(() -> getNode(2).getStatus().role() == RoleName.LEADER);
+        getNode(2).diskHung = true;
+        cluster.deliver(new TestCluster.Message(1, 3, timeouts.getFirst().bytes()));
+
+        getNode(1).restartOn(oldDisk);
+        cluster.runForMillis(40);
+
+        assertThat(getNode(1).group.isRecovered()).isTrue();
+        assertThat(getNode(3).getStatus().role()).isNotEqualTo(RoleName.LEADER);
+    }
+
+    @Test
+    void oldDiskDoesNotAcknowledgeALeaderThatItHelpedToReplace() {
+        TestDisk oldDisk = getNode(3).disk.copyDurable();
+        getNode(3).group.setPreferNotToLead(true);
+        cluster.isolate(1);
+        cluster.resetConnections(1);
+        cluster.awaitLeaderOtherThan(1);
+        long commandId = cluster.commitCommand();
+        long staleCommandId = cluster.propose(getNode(1));
+
+        cluster.healNetwork();
+        cluster.dropMessages(message -> message.involves(2) && message.hasTemplate(AppendDecoder.TEMPLATE_ID));
+        getNode(3).restartOn(oldDisk);
+        cluster.runForMillis(200);
+
+        assertThat(getNode(1).commands).doesNotContain(staleCommandId);
         assertSurvivesHeal(commandId);
     }
 
