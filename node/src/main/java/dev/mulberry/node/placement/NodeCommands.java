@@ -1,6 +1,7 @@
 package dev.mulberry.node.placement;
 
 import dev.mulberry.node.control.Arguments;
+import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.CommandException;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.OperatorCommand.Scope;
@@ -19,6 +20,9 @@ final class NodeCommands {
     private interface Precondition {
         void check(int nodeId, SiteView site, ReferenceData data);
     }
+
+    /** A group that has just changed its leader looks degraded in one survey, which is no reason to refuse. */
+    private static final int ATTEMPT_COUNT = 3;
 
     private final NodeContext node;
     private final ControlLoop control;
@@ -92,19 +96,24 @@ final class NodeCommands {
     }
 
     private void registerChange(String command, NodeState state, Precondition precondition) {
-        control.registerCommand(command, Scope.SITE_LEADER, rows -> {
-            int nodeId = parseNode(rows);
-            return surveyor.get()
-                    .thenCompose(site -> control.commitEdit(Scope.SITE_LEADER, changes -> {
-                        // A command is repeated if its own effect moves the control leader, and must then still
-                        // succeed.
-                        if (state == NodeState.ACTIVE || NodeState.readState(changes.getData(), nodeId) != state) {
-                            precondition.check(nodeId, site, changes.getData());
-                        }
-                        state.writeState(changes, nodeId);
-                        return NodeId.formatName(nodeId) + " is " + state.formatName();
-                    }));
-        });
+        control.registerCommand(
+                command, Scope.SITE_LEADER, rows -> changeState(parseNode(rows), state, precondition, ATTEMPT_COUNT));
+    }
+
+    private CompletableFuture<ChangeResult> changeState(
+            int nodeId, NodeState state, Precondition precondition, int attemptCount) {
+        return surveyor.get()
+                .thenCompose(site -> control.commitEdit(Scope.SITE_LEADER, changes -> {
+                    // A command is repeated if its own effect moves the control leader, and must then still succeed.
+                    if (state == NodeState.ACTIVE || NodeState.readState(changes.getData(), nodeId) != state) {
+                        precondition.check(nodeId, site, changes.getData());
+                    }
+                    state.writeState(changes, nodeId);
+                    return NodeId.formatName(nodeId) + " is " + state.formatName();
+                }))
+                .exceptionallyCompose(failure -> attemptCount > 1 && failure.getCause() instanceof CommandException
+                        ? changeState(nodeId, state, precondition, attemptCount - 1)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private int parseNode(List<Arguments> rows) {

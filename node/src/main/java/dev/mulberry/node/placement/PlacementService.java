@@ -12,8 +12,10 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,9 +36,14 @@ public final class PlacementService implements LoopService {
     private final LoopContext loop;
     private final ControlLoop control;
     private final StepExecutor controlGroupExecutor;
+
+    /** At most one for each running operator command. */
+    private final List<CompletableFuture<SiteView>> waiters = new ArrayList<>();
+
     private @Nullable SiteMonitor monitor;
-    private @Nullable CompletableFuture<SiteView> survey;
-    private long nextSurveyNanos;
+    private @Nullable CompletableFuture<SortedMap<Integer, String>> survey;
+    private long lastSurveyNanos;
+    private boolean moving;
     private long referenceDataVersion;
 
     /** Registers the operator commands. The caller adds this service to {@code control}. */
@@ -50,7 +57,7 @@ public final class PlacementService implements LoopService {
                 REPORT_COMMAND,
                 Scope.NODE,
                 _ -> CompletableFuture.completedFuture(NodeReport.of(node, statuses.getStatuses())));
-        new NodeCommands(node, control, this::surveySite).registerCommands();
+        new NodeCommands(node, control, this::awaitSurvey).registerCommands();
         control.registerCommand(AttestCommand.NAME, Scope.NODE, new AttestCommand(node, loop, control, statuses));
     }
 
@@ -81,36 +88,52 @@ public final class PlacementService implements LoopService {
             referenceDataVersion = data.getVersion();
             node.setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
         }
-        if (!control.getControlReplica().isLeader()) {
-            monitor = null;
-            survey = null;
-            return NO_DEADLINE;
+        if (control.getControlReplica().isLeader()) {
+            return pollSurvey(loop.getTimeSource().getMonotonicNanos());
         }
-        long nowNanos = loop.getTimeSource().getMonotonicNanos();
-        if (survey != null && survey.isDone()) {
-            SiteView site = survey.join();
-            survey = null;
-            List<Step> steps = planSteps(site);
-            steps.forEach(step -> step.sendFrom(loop));
-            boolean idle = steps.isEmpty() && site.groups().stream().noneMatch(site::isMoving);
-            nextSurveyNanos = nowNanos + (idle ? IDLE_INTERVAL_NANOS : BUSY_INTERVAL_NANOS);
-        } else if (survey == null && nowNanos >= nextSurveyNanos) {
-            survey = surveySite();
-        }
-        return survey == null ? nextSurveyNanos : nowNanos + BUSY_INTERVAL_NANOS;
+        monitor = null;
+        survey = null;
+        takeWaiters().forEach(waiter -> waiter.cancel(false));
+        return NO_DEADLINE;
     }
 
-    private CompletableFuture<SiteView> surveySite() {
+    private long pollSurvey(long nowNanos) {
+        if (survey != null && survey.isDone()) {
+            SiteView site = recordSurvey(survey.join(), nowNanos);
+            survey = null;
+            lastSurveyNanos = nowNanos;
+            List<Step> steps = planSteps(site);
+            steps.forEach(step -> step.sendFrom(loop));
+            moving = !steps.isEmpty() || site.groups().stream().anyMatch(site::isMoving);
+            takeWaiters().forEach(waiter -> waiter.complete(site));
+        }
+        long dueNanos = lastSurveyNanos + (moving || !waiters.isEmpty() ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
+        if (survey == null && nowNanos >= dueNanos) {
+            survey = control.callNodes(node.getTopology().getNodeIds(node.getSite()), SURVEY_TIMEOUT, REPORT_COMMAND);
+        }
+        // A survey that ends by a timeout causes no poll of its own.
+        return survey == null ? dueNanos : nowNanos + BUSY_INTERVAL_NANOS;
+    }
+
+    private SiteView recordSurvey(Map<Integer, String> results, long nowNanos) {
         if (monitor == null) {
             monitor = new SiteMonitor(node.getSite());
         }
-        SiteMonitor currentMonitor = monitor;
-        List<Integer> nodeIds = node.getTopology().getNodeIds(node.getSite());
-        return control.callNodes(nodeIds, SURVEY_TIMEOUT, REPORT_COMMAND).thenApply(results -> {
-            Map<Integer, NodeReport> reports = new TreeMap<>();
-            results.forEach((nodeId, json) -> reports.put(nodeId, ControlJson.decodeValue(json, NodeReport.class)));
-            long nowNanos = loop.getTimeSource().getMonotonicNanos();
-            return currentMonitor.recordSurvey(reports, node.getTopology(), node.getReferenceData(), nowNanos);
-        });
+        Map<Integer, NodeReport> reports = new TreeMap<>();
+        results.forEach((nodeId, json) -> reports.put(nodeId, ControlJson.decodeValue(json, NodeReport.class)));
+        return monitor.recordSurvey(reports, node.getTopology(), node.getReferenceData(), nowNanos);
+    }
+
+    /** Returns a future for the next survey's result. It is cancelled if this node stops leading. */
+    private CompletableFuture<SiteView> awaitSurvey() {
+        CompletableFuture<SiteView> waiter = new CompletableFuture<>();
+        waiters.add(waiter);
+        return waiter;
+    }
+
+    private List<CompletableFuture<SiteView>> takeWaiters() {
+        List<CompletableFuture<SiteView>> taken = List.copyOf(waiters);
+        waiters.clear();
+        return taken;
     }
 }
