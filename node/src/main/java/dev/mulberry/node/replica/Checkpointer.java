@@ -55,6 +55,9 @@ final class Checkpointer {
             running = selectReplica(nowNanos);
             if (running != null) {
                 pending = startCheckpoint(running);
+                // The checkpoint's own records do not count, or a long unapplied suffix would be rewritten without
+                // pause.
+                nextStartPosition = pending.endPosition() + spacingBytes;
             }
         }
         if (pending != null && appender.getDurablePosition() >= pending.endPosition()) {

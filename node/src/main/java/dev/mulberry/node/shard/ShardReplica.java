@@ -12,6 +12,7 @@ import dev.mulberry.node.retention.HistoryRetention;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -48,8 +49,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         this.shardId = shardId;
         this.node = node;
         this.loop = loop;
-        this.engineSettings =
-                EngineSettings.createDefault(node.getSite(), node.getTopology().getSiteCount());
+        this.engineSettings = createEngineSettings(node);
         this.engine = new ShardEngine(engineSettings, this);
         this.replica = host.openReplica(shardId, this);
         this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
@@ -263,5 +263,18 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     public void requestPoll() {
         serviceDeadlineNanos = 0;
         replica.requestPoll();
+    }
+
+    private static EngineSettings createEngineSettings(NodeContext node) {
+        EngineSettings defaults =
+                EngineSettings.createDefault(node.getSite(), node.getTopology().getSiteCount());
+        NodeSettings settings = node.getSettings();
+        return new EngineSettings(
+                defaults.site(),
+                defaults.siteCount(),
+                settings.scaleSize(defaults.minRememberedRequests(), 8),
+                Integer.highestOneBit(settings.scaleSize(defaults.maxRememberedRequests(), 128)),
+                defaults.requestRetentionNanos(),
+                settings.scaleSize(defaults.maxLiveRows(), 256));
     }
 }

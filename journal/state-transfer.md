@@ -1,0 +1,38 @@
+# Checkpoints, state transfer and history repair
+
+## Problem
+
+A replica has three things on disk: its records in the shared write-ahead log, a snapshot, and history files. Any of them
+can be missing, old or damaged, and the history can be a thousand times larger than the snapshot.
+
+## Options
+
+1. **One transfer that sends snapshot and history together.** A damaged history block would then discard a good log and
+   snapshot, and count as a lost disk in the restart rule. Rejected before it was built.
+2. **Install the snapshot, and fetch the history afterwards.** Redundancy returns sooner. But Raft would count the replica
+   as a full copy, and an operator who replaces three disks in a row would lose history. Rejected.
+3. **Two independent fetchers and one condition.** Chosen. All replicas derive the same events, so the history files may be
+   ahead of or behind the state machine: an event that is already there is skipped, and a missing one is fetched. A fetched
+   snapshot is installed only when the history has reached it. Damage found at start, damage found by a later read, a
+   wiped disk and a new member all take this one path.
+
+The replica that lacks state pulls it in 128 KiB pieces, four shards per loop at a time. The serving side keeps no state,
+and the round trip paces the transfer.
+
+Every node has a replica object for every group, idle until it is a member. That removed the creation and deletion of
+replicas at run time, and the question of how a wiped node learns which groups it belongs to.
+
+## What failed
+
+- **Checkpoint livelock (simulator seed 257).** A checkpoint writes the unapplied entries again. With an uncommitted
+  suffix of half the log, its own bytes made the next checkpoint due at once: 11,000 checkpoints, a log that stayed full,
+  and a vote that could never be written. The spacing now counts from the end of a checkpoint's records, and a vote is
+  never refused.
+- **Leader announcements counted as malformed.** They share a schema with state transfer. The simulator's coverage
+  counts showed 1,300 "malformed" messages per seed on healthy nodes.
+
+## A deviation from the starting design
+
+It asked for one failure detector per peer. Each group has its own election timer instead, with heartbeats on a common
+50 ms grid, so that a loop makes one write per peer per tick. A connection reset starts all elections at once. A timer
+per group also notices one stalled loop on a node whose other loops still answer.
