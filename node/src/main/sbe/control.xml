@@ -80,6 +80,12 @@
     </group>
   </sbe:message>
 
+  <sbe:message name="CompleteInstallation" id="9" description="A new control group has caught up with another site">
+    <field name="installationId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="CompleteCommand" id="10" description="Follows a command's changes; its id is the commandId"/>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">
@@ -111,7 +117,8 @@
 
   <sbe:message name="CommandCall" id="30">
     <field name="callId" id="1" type="int64"/>
-    <data name="command" id="2" type="varText"/>
+    <field name="commandId" id="4" type="int64" description="The same on every route that the command takes"/>
+    <data name="commandName" id="2" type="varText"/>
     <data name="body" id="3" type="varBytes"/>
   </sbe:message>
 

@@ -459,13 +459,14 @@
   </sbe:message>
 
   <!--
-    Operator: one chunk of a named command. Chunks repeat queryId and command; the command runs after the last
+    Operator: one chunk of a named command. Chunks repeat the other fields; the command runs after the last
     one.
   -->
   <sbe:message name="OperatorRequest" id="50">
     <field name="queryId" id="1" type="int64"/>
+    <field name="commandId" id="5" type="int64" description="Random, and kept in a resend; a change applies once per id"/>
     <field name="last" id="2" type="BooleanType"/>
-    <data name="command" id="3" type="varText"/>
+    <data name="commandName" id="3" type="varText"/>
     <data name="body" id="4" type="varBytes" description="Concatenated: UTF-8 lines of tab-separated arguments"/>
   </sbe:message>
 

@@ -66,13 +66,6 @@ final class RequestTracker implements SessionListener {
         return existing == null;
     }
 
-    List<Request> getOpenRequests() {
-        return handlesById.values().stream()
-                .map(RequestHandle::getRequest)
-                .sorted(Comparator.comparingLong(Request::requestId))
-                .toList();
-    }
-
     /** Fails the open requests that {@code filter} selects, because their final reports may never arrive. */
     void abandonRequests(Predicate<Request> filter, MulberryException cause) {
         for (RequestHandle handle : List.copyOf(handlesById.values())) {

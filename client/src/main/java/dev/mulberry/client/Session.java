@@ -181,8 +181,6 @@ public final class Session implements AutoCloseable {
             tracker.abandonRequests(
                     request -> !request.isCancel(),
                     new MulberryException(Reason.OUTCOME_UNKNOWN, "the session moved to another site"));
-            // The old site may be lost before it ships a cancel that it has acknowledged.
-            tracker.getOpenRequests().forEach(driver.getCore()::sendRequest);
             RequestTracker.forwardResult(tracker.awaitLogon(), logon);
         });
         return logon;

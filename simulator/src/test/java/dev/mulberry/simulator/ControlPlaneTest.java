@@ -119,7 +119,10 @@ class ControlPlaneTest {
         runChange("b", "site.join", "a");
 
         simulation.replaceSite("a");
-        simulation.runFor(PROPAGATION_TIME);
+        simulation.runUntil(
+                "a1 has loaded reference data",
+                () -> getData(simulation.getNode("a1")).isLoaded());
+        assertThat(getData(simulation.getNode("a1")).findAccount("trader-1")).isNotNull();
         runChange("a", "instruments.load", "NEW");
 
         assertEveryNode(data -> data.findAccount("trader-1") != null
@@ -161,6 +164,19 @@ class ControlPlaneTest {
                 .hasSize(1);
         assertThat(getData(simulation.getNode("c1")).getInstruments())
                 .hasSize(simulation.getInstruments().size() + 1);
+    }
+
+    @Test
+    void aDelayedCopyOfAHaltDoesNotUndoTheResume() {
+        SimulatedNode gateway = simulation.getNode(readStatus().reportingNode());
+        var _ = gateway.pause();
+        runChange("a", "halt", "");
+        runChange("a", "resume", "");
+
+        gateway.healAll();
+        simulation.runFor(PROPAGATION_TIME);
+
+        assertEveryNode(data -> !data.isVenueHalted());
     }
 
     @Test

@@ -10,7 +10,7 @@ import dev.mulberry.protocol.OperatorResponseDecoder;
 import dev.mulberry.protocol.Protocol;
 import java.io.ByteArrayOutputStream;
 
-/** An operator command, chunked in both directions. Commands are idempotent, so a reconnection may repeat one. */
+/** An operator command, chunked in both directions. The venue applies it once, however often it is resent. */
 final class OperatorQuery extends Query<String> {
     private final String command;
     private final byte[] body;
@@ -33,8 +33,9 @@ final class OperatorQuery extends Query<String> {
             int length = Math.min(Protocol.MAX_CHUNK_BYTES, body.length - offset);
             writer.endFrame(writer.beginFrame(new OperatorRequestEncoder())
                     .queryId(queryId)
+                    .commandId(queryId)
                     .last(Protocol.encodeBoolean(offset + length == body.length))
-                    .command(command)
+                    .commandName(command)
                     .putBody(body, offset, length));
             offset += length;
         } while (offset < body.length);

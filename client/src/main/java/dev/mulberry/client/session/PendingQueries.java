@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that await an answer, and the open subscriptions. */
@@ -26,9 +27,12 @@ final class PendingQueries {
 
     private final Cursors cursors;
     private final Duration timeout;
-    private long lastQueryId;
 
-    PendingQueries(Cursors cursors, Duration timeout) {
+    /** Query ids are random, so that an operator command can use its own as an id that is unique in the venue. */
+    private final RandomGenerator random;
+
+    PendingQueries(Cursors cursors, Duration timeout, RandomGenerator random) {
+        this.random = random;
         this.cursors = cursors;
         this.timeout = timeout;
     }
@@ -44,7 +48,7 @@ final class PendingQueries {
                             Reason.OVERLOADED, "the session has " + MAX_QUERY_COUNT + " open queries"));
             return;
         }
-        long queryId = ++lastQueryId;
+        long queryId = random.nextLong(Long.MAX_VALUE);
         queriesById.put(queryId, query);
         expiryNanosById.put(queryId, nowNanos + timeout.toNanos());
         if (writer != null) {

@@ -1,12 +1,17 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -14,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that no report has answered yet. The first report proves that a request is logged, and the report stream
- * delivers the rest, so nothing is kept after it.
+ * delivers the rest, so nothing is kept after it. Cancels are the exception: a site may be lost before it ships one
+ * that it has accepted, so they are kept until they are final and repeated at the next site.
  *
  * <p>An unlogged rejection covers only the copy that it answers. Once a copy has been lost with its connection, a
  * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
@@ -39,9 +45,20 @@ final class PendingRequests {
             this.request = request;
             this.expiryNanos = expiryNanos;
         }
+
+        static Entry ofAcceptedCancel(Request cancel) {
+            Entry entry = new Entry(cancel, Long.MAX_VALUE);
+            entry.uncertain = true;
+            return entry;
+        }
     }
 
     private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Request> acceptedCancelsById = new Long2ObjectHashMap<>();
+
+    /** A mass cancel has no final report, but the next one of the same scope supersedes it. */
+    private final Map<Optional<Instrument>, Request> acceptedMassCancelsByScope = new LinkedHashMap<>();
+
     private final RequestEncoder encoder;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -79,12 +96,13 @@ final class PendingRequests {
     }
 
     /** Records a new report for {@code requestId}, and returns whether that request was pending. */
-    boolean onReport(long requestId) {
+    boolean onReport(long requestId, boolean terminal) {
         Entry entry = entriesById.get(requestId);
         // A report for a mass cancel comes from one shard and says nothing about the others.
         if (entry != null && !(entry.request instanceof MassCancel)) {
             entriesById.remove(requestId);
         }
+        recordCancelState(requestId, entry, terminal);
         return entry != null;
     }
 
@@ -95,6 +113,7 @@ final class PendingRequests {
             return false;
         }
         entry.repeatedThroughTimestamp = timestamp;
+        recordCancelState(requestId, entry, terminal);
         if (terminal) {
             entriesById.remove(requestId);
         }
@@ -103,8 +122,9 @@ final class PendingRequests {
 
     void onMassCancelAccepted(long requestId) {
         Entry entry = entriesById.remove(requestId);
-        if (entry != null) {
-            listener.onMassCancelAccepted(entry.request);
+        if (entry != null && entry.request instanceof MassCancel massCancel) {
+            acceptedMassCancelsByScope.put(Optional.ofNullable(massCancel.instrument()), massCancel);
+            listener.onMassCancelAccepted(massCancel);
         }
     }
 
@@ -128,6 +148,15 @@ final class PendingRequests {
             entry.uncertain |= entry.inFlight;
             entry.inFlight = false;
         }
+    }
+
+    void onSiteChanged() {
+        onDisconnected();
+        for (Map<?, Request> accepted : List.of(acceptedCancelsById, acceptedMassCancelsByScope)) {
+            accepted.values().forEach(cancel -> entriesById.put(cancel.requestId(), Entry.ofAcceptedCancel(cancel)));
+            accepted.clear();
+        }
+        abandonRequests(request -> !request.isCancel(), "the session moved to another site");
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
@@ -155,6 +184,14 @@ final class PendingRequests {
             resendRequests(writer);
         }
         return entriesById.isEmpty() ? Long.MAX_VALUE : nextScanNanos;
+    }
+
+    private void recordCancelState(long requestId, @Nullable Entry entry, boolean terminal) {
+        if (terminal && !acceptedCancelsById.isEmpty()) {
+            acceptedCancelsById.remove(requestId);
+        } else if (!terminal && entry != null && entry.request instanceof Cancel) {
+            acceptedCancelsById.put(requestId, entry.request);
+        }
     }
 
     private static boolean isExpired(Entry entry, long nowNanos) {

@@ -81,7 +81,7 @@ final class ReportStream {
         long position = report.position();
         if (position == LogPosition.START) {
             // A cancel accepted without a timestamp has no position, so only its pending request deduplicates it.
-            return requests.onReport(report.requestId());
+            return requests.onReport(report.requestId(), /* terminal= */ false);
         }
         boolean delivered = cursors.isDelivered(report.shard(), report.origin(), position);
         if (repeated) {
@@ -104,7 +104,7 @@ final class ReportStream {
         }
         cursors.advanceDelivered(report.shard(), report.origin(), position);
         if (!report.flags().maker()) {
-            requests.onReport(report.requestId());
+            requests.onReport(report.requestId(), report.flags().terminal());
         }
         return true;
     }

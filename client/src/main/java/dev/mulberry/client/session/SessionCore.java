@@ -65,7 +65,7 @@ public final class SessionCore {
         this.random = random;
         this.cursors = options.getResumeToken().createCursors();
         this.requests = new PendingRequests(cursors, options, listener);
-        this.queries = new PendingQueries(cursors, options.getRequestTimeout());
+        this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
         this.reports = new ReportStream(cursors, requests, listener);
         this.connectDeadlineNanos =
                 nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
@@ -91,7 +91,8 @@ public final class SessionCore {
     }
 
     /**
-     * Continues the session at another site. Cancels and queries follow it. Other unanswered requests end as {@code
+     * Continues the session at another site. Queries, and cancels that are not final, follow it.
+     * Other unanswered requests end as {@code
      * OUTCOME_UNKNOWN}, because the new site cannot tell whether the old one executed them.
      */
     public void moveToSite(Connector connector, MovePolicy policy) {
@@ -103,8 +104,7 @@ public final class SessionCore {
         if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
             cursors.clearSeen();
         }
-        requests.onDisconnected();
-        requests.abandonRequests(request -> !request.isCancel(), "the session moved to another site");
+        requests.onSiteChanged();
     }
 
     /** Returns a token that covers every report delivered so far, including one that the listener is handling. */

@@ -163,7 +163,8 @@ class FailoverTest extends SessionFixture {
         startSession(OPTIONS);
         List<Book> books = new ArrayList<>();
         Query<Void> subscription = Queries.subscribeToBook(BOND, 5, Duration.ofMillis(10), books::add);
-        Consumer<BookEncoder> emptyBook = book -> book.queryId(1).levelsCount(0);
+        Consumer<BookEncoder> emptyBook =
+                book -> book.queryId(site.getActive().lastQueryId).levelsCount(0);
         core.sendQuery(subscription);
         killActiveNode();
 

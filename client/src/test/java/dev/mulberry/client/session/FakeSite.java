@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.CancelDecoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Frame;
@@ -85,6 +86,7 @@ final class FakeSite implements Connector {
         final List<Long> unconfirmedPositions = new ArrayList<>();
         Cursor resumeCursor;
         Cursor lastOrderCursor;
+        long lastQueryId;
         boolean subscribed;
         boolean closed;
 
@@ -185,6 +187,8 @@ final class FakeSite implements Connector {
                     requestIds.add(frame.decode(new CancelDecoder()).requestId());
                 case MassCancelDecoder.TEMPLATE_ID ->
                     requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
+                case BookQueryDecoder.TEMPLATE_ID ->
+                    lastQueryId = frame.decode(new BookQueryDecoder()).queryId();
                 default -> {}
             }
         }

@@ -113,4 +113,34 @@ class RetryTest extends SessionFixture {
         assertEvents("OUTCOME_UNKNOWN 1");
         assertThat(site.getActive().requestIds).containsExactly(2L);
     }
+
+    @Test
+    void anAcceptedCancelIsRepeatedAtTheNextSiteUnlessItWasFinal() {
+        sendRequest(new Cancel(3, BOND, 1));
+        sendRequest(new Cancel(4, BOND, 2));
+        sendRequest(MassCancel.ofAllInstruments(5));
+        site.getActive()
+                .sendReport(
+                        3,
+                        10,
+                        report -> report.reportType(ReportType.CANCEL_PENDING)
+                                .flags()
+                                .terminal(false));
+        site.getActive()
+                .sendReport(
+                        4,
+                        11,
+                        report -> report.reportType(ReportType.CANCEL_PENDING)
+                                .flags()
+                                .terminal(false));
+        site.getActive().sendReport(4, 12, report -> report.reportType(ReportType.CANCELLED));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(5));
+        advanceMillis(1);
+
+        site = new FakeSite(1);
+        core.moveToSite(site, MovePolicy.REQUIRE_SEEN_HISTORY);
+        advanceMillis(5);
+
+        assertThat(site.getActive().requestIds).containsExactly(3L, 5L);
+    }
 }

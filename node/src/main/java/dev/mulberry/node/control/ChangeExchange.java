@@ -73,7 +73,13 @@ final class ChangeExchange {
 
     /** Returns whether, since this node started, its state has reached a head that its site's leader announced. */
     boolean isSynchronizedWithSite() {
-        return synchronizedWithSite;
+        return synchronizedWithSite && state.isInstallationComplete();
+    }
+
+    /** Returns whether this leader has imported the whole log of a second site, if the cluster has one. */
+    boolean hasCaughtUpWithAnotherSite() {
+        return sources.size() == 1
+                || streamOtherActiveSites().anyMatch(source -> source.reachedSiteTransitionCount >= 0);
     }
 
     /**

@@ -2,6 +2,8 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.AddRestrictionEncoder;
+import dev.mulberry.node.control.codec.CompleteCommandEncoder;
+import dev.mulberry.node.control.codec.CompleteInstallationEncoder;
 import dev.mulberry.node.control.codec.DefineAccountsEncoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsEncoder;
 import dev.mulberry.node.control.codec.FoundSiteEncoder;
@@ -55,6 +57,14 @@ public final class ChangeSet {
 
     void foundSite(int site) {
         endChange(beginChange(new FoundSiteEncoder()).site((short) site));
+    }
+
+    void completeInstallation() {
+        endChange(beginChange(new CompleteInstallationEncoder()).installationId(state.getOwnInstallationId()));
+    }
+
+    void completeCommand(long commandId) {
+        endChange(beginChange(new CompleteCommandEncoder(), commandId));
     }
 
     void defineInstruments(List<Instrument> instruments) {
@@ -124,7 +134,11 @@ public final class ChangeSet {
     }
 
     private <T extends MessageEncoderFlyweight> T beginChange(T encoder) {
-        buffer.putLong(0, random.nextLong(), ByteOrder.LITTLE_ENDIAN);
+        return beginChange(encoder, random.nextLong());
+    }
+
+    private <T extends MessageEncoderFlyweight> T beginChange(T encoder, long changeId) {
+        buffer.putLong(0, changeId, ByteOrder.LITTLE_ENDIAN);
         return ControlSender.beginMessage(encoder, buffer, Change.MESSAGE_OFFSET);
     }
 

@@ -68,6 +68,10 @@ final class ChangeWriter {
         if (group.getReplica().isLeader() && !group.hasUnappliedChanges()) {
             if (group.getLog().getChanges().isEmpty()) {
                 proposeEdit(changes -> changes.foundSite(site));
+            } else if (!state.isInstallationComplete()
+                    && !state.getData().isOwnInstallationRetired()
+                    && exchange.hasCaughtUpWithAnotherSite()) {
+                proposeEdit(ChangeSet::completeInstallation);
             } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
             }

@@ -34,14 +34,19 @@ final class CommandServer {
     private static final int MAX_RUNNING_COUNT = 256;
     private static final int RETAINED_RESULT_COUNT = 256;
 
-    private record Registration(Scope scope, OperatorCommand command) {}
+    /** An {@link OperatorCommand} that also receives the {@link Invocation#commandId}. */
+    interface Handler {
+        CompletableFuture<?> execute(long commandId, List<Arguments> rows);
+    }
+
+    private record Registration(Scope scope, Handler command) {}
 
     private record RunningCall(long callId, int source, Scope scope, CompletableFuture<byte[]> json) {}
 
     private final Map<String, Registration> registrationsByName = new TreeMap<>();
     private final Map<Long, RunningCall> runningCallsById = new LinkedHashMap<>();
 
-    /** Recent changes, so that a delayed copy of a halt is answered again instead of undoing the resume after it. */
+    /** Recent changes, so that a call whose result was lost is answered again instead of running again. */
     private final LinkedHashMap<Long, RunningCall> finishedCallsById = new LinkedHashMap<>();
 
     private final int nodeId;
@@ -56,7 +61,7 @@ final class CommandServer {
         this.leaderFinder = leaderFinder;
     }
 
-    void registerCommand(String name, Scope scope, OperatorCommand command) {
+    void registerCommand(String name, Scope scope, Handler command) {
         if (registrationsByName.put(name, new Registration(scope, command)) != null) {
             throw new IllegalStateException("operator command '" + name + "' is registered twice");
         }
@@ -64,8 +69,8 @@ final class CommandServer {
 
     void onCall(int source, CommandCallDecoder call) {
         long callId = call.callId();
-        String name = call.command();
-        byte[] body = ControlMessage.copyField(call::wrapBody);
+        String name = call.commandName();
+        Invocation invocation = new Invocation(call.commandId(), name, ControlMessage.copyField(call::wrapBody));
         Registration registration = registrationsByName.get(name);
         RunningCall finished = finishedCallsById.get(callId);
         if (runningCallsById.containsKey(callId)) {
@@ -87,7 +92,7 @@ final class CommandServer {
         } else {
             runningCallsById.put(
                     callId,
-                    new RunningCall(callId, source, registration.scope(), startCall(source, name, registration, body)));
+                    new RunningCall(callId, source, registration.scope(), startCall(source, registration, invocation)));
         }
     }
 
@@ -107,22 +112,26 @@ final class CommandServer {
         }
     }
 
-    private CompletableFuture<byte[]> startCall(int source, String name, Registration registration, byte[] body) {
+    private CompletableFuture<byte[]> startCall(int source, Registration registration, Invocation invocation) {
         Scope scope = registration.scope();
         if (scope != Scope.NODE) {
             if (Address.getRole(source) != LoopRole.CONTROL) {
-                return relay.callCommand(() -> leaderFinder.applyAsInt(scope), name, body, FORWARD_TIMEOUT);
+                return relay.callCommand(() -> leaderFinder.applyAsInt(scope), invocation, FORWARD_TIMEOUT);
             }
             if (leaderFinder.applyAsInt(scope) != nodeId) {
                 return CompletableFuture.failedFuture(new CancellationException());
             }
-            LOGGER.info("Running operator command {} from {}", name, NodeId.formatName(Address.getNodeId(source)));
+            LOGGER.info(
+                    "Running operator command {} from {}",
+                    invocation.command(),
+                    NodeId.formatName(Address.getNodeId(source)));
         }
+        byte[] body = invocation.body();
         List<Arguments> rows = body.length == 0
                 ? List.of(new Arguments(List.of()))
                 : CommandBody.decodeRows(body).stream().map(Arguments::new).toList();
         try {
-            return registration.command().execute(rows).thenApply(ControlJson::encodeValue);
+            return registration.command().execute(invocation.commandId(), rows).thenApply(ControlJson::encodeValue);
         } catch (CommandException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -98,7 +98,7 @@ public final class ControlLoop implements Loop {
     }
 
     public void registerCommand(String name, Scope scope, OperatorCommand command) {
-        server.registerCommand(name, scope, command);
+        server.registerCommand(name, scope, (_, rows) -> command.execute(rows));
     }
 
     /** Adds a value to this node's status. {@code section} runs on this loop, and its result is sent as JSON. */
@@ -113,7 +113,13 @@ public final class ControlLoop implements Loop {
 
     /** Runs a {@code NODE} command on {@code nodeId}, and returns a future for its JSON result. */
     public CompletableFuture<String> callNode(int nodeId, Duration timeout, String command, String... arguments) {
-        return relay.callCommand(() -> nodeId, command, CommandBody.encodeRows(List.of(List.of(arguments))), timeout)
+        return relay.callCommand(
+                        () -> nodeId,
+                        new Invocation(
+                                loop.getRandom().nextLong(),
+                                command,
+                                CommandBody.encodeRows(List.of(List.of(arguments)))),
+                        timeout)
                 .thenApply(json -> new String(json, UTF_8));
     }
 
@@ -130,9 +136,22 @@ public final class ControlLoop implements Loop {
                 .thenApply(results -> new ChangeResult(summary.join(), listSilentNodes(results)));
     }
 
-    /** Registers a command that consists of one {@link #commitEdit}. */
+    /**
+     * Registers a command that consists of one {@link #commitEdit}. The log records its id, so that a delayed copy of a halt
+     * cannot undo the resume that followed it.
+     */
     void registerEdit(String name, Scope scope, BiFunction<List<Arguments>, ChangeSet, String> edit) {
-        registerCommand(name, scope, rows -> commitEdit(scope, changes -> edit.apply(rows, changes)));
+        server.registerCommand(
+                name,
+                scope,
+                (commandId, rows) -> commitEdit(scope, changes -> {
+                    if (state.getLog().containsChange(commandId)) {
+                        return name + " was applied before the command was resent";
+                    }
+                    String summary = edit.apply(rows, changes);
+                    changes.completeCommand(commandId);
+                    return summary;
+                }));
     }
 
     CompletableFuture<SortedMap<Integer, String>> callAllNodes(Duration timeout, String command, String... arguments) {

@@ -37,16 +37,14 @@ public final class OperatorRelay implements LoopService {
 
     private static final class Call {
         final IntSupplier target;
-        final String command;
-        final byte[] body;
+        final Invocation invocation;
         final long expiryNanos;
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
         long nextSendNanos;
 
-        Call(IntSupplier target, String command, byte[] body, long expiryNanos) {
+        Call(IntSupplier target, Invocation invocation, long expiryNanos) {
             this.target = target;
-            this.command = command;
-            this.body = body;
+            this.invocation = invocation;
             this.expiryNanos = expiryNanos;
         }
     }
@@ -64,19 +62,21 @@ public final class OperatorRelay implements LoopService {
 
     /** Runs a client's command through this node's control loop. The caller has checked that the client is an operator. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
-    public void submitCommand(String command, byte[] body, Callback callback) {
-        callCommand(node::getNodeId, command, body, SUBMIT_TIMEOUT).whenComplete((json, failure) -> {
-            if (failure instanceof CommandException refusal) {
-                callback.onFailure(refusal.getReason(), refusal.getDetail());
-            } else {
-                callback.onResult(json);
-            }
-        });
+    public void submitCommand(long commandId, String command, byte[] body, Callback callback) {
+        callCommand(node::getNodeId, new Invocation(commandId, command, body), SUBMIT_TIMEOUT)
+                .whenComplete((json, failure) -> {
+                    if (failure instanceof CommandException refusal) {
+                        callback.onFailure(refusal.getReason(), refusal.getDetail());
+                    } else {
+                        callback.onResult(json);
+                    }
+                });
     }
 
     /** Calls the node that {@code target} names at each attempt. The future fails only with a {@link CommandException}. */
-    CompletableFuture<byte[]> callCommand(IntSupplier target, String command, byte[] body, Duration timeout) {
-        if (body.length > Protocol.MAX_OPERATOR_BODY_BYTES || command.length() > CommandServer.MAX_NAME_LENGTH) {
+    CompletableFuture<byte[]> callCommand(IntSupplier target, Invocation invocation, Duration timeout) {
+        if (invocation.body().length > Protocol.MAX_OPERATOR_BODY_BYTES
+                || invocation.command().length() > CommandServer.MAX_NAME_LENGTH) {
             return CompletableFuture.failedFuture(
                     new CommandException("a command's name is limited to " + CommandServer.MAX_NAME_LENGTH
                             + " characters and its body to " + Protocol.MAX_OPERATOR_BODY_BYTES + " bytes"));
@@ -85,7 +85,7 @@ public final class OperatorRelay implements LoopService {
             return CompletableFuture.failedFuture(
                     new CommandException(Reason.OVERLOADED, MAX_CALL_COUNT + " commands are unanswered"));
         }
-        Call call = new Call(target, command, body, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos());
+        Call call = new Call(target, invocation, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos());
         callsById.put(loop.getRandom().nextLong(), call);
         loop.wake();
         return call.result;
@@ -145,8 +145,9 @@ public final class OperatorRelay implements LoopService {
                     Address.ofControl(nodeId),
                     sender.beginMessage(new CommandCallEncoder())
                             .callId(callId)
-                            .command(call.command)
-                            .putBody(call.body, 0, call.body.length));
+                            .commandId(call.invocation.commandId())
+                            .commandName(call.invocation.command())
+                            .putBody(call.invocation.body(), 0, call.invocation.body().length));
         }
     }
 
@@ -154,10 +155,11 @@ public final class OperatorRelay implements LoopService {
         int nodeId = call.target.getAsInt();
         return nodeId == NodeId.NONE
                 ? new CommandException(
-                        Reason.UNAVAILABLE, "the site that runs '" + call.command + "' has no reachable control leader")
+                        Reason.UNAVAILABLE,
+                        "the site that runs '" + call.invocation.command() + "' has no reachable control leader")
                 : new CommandException(
                         Reason.OUTCOME_UNKNOWN,
-                        "node " + NodeId.formatName(nodeId) + " did not answer '" + call.command
+                        "node " + NodeId.formatName(nodeId) + " did not answer '" + call.invocation.command()
                                 + "'; it is safe to repeat");
     }
 }

@@ -1,6 +1,8 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.CompleteCommandDecoder;
+import dev.mulberry.node.control.codec.CompleteInstallationDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
 import dev.mulberry.node.control.codec.FoundSiteDecoder;
@@ -46,6 +48,7 @@ final class ReferenceState {
     private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
     private final LongHashSet retiredInstallationIds = new LongHashSet();
     private ReferenceData data;
+    private boolean installationComplete;
 
     ReferenceState(ReferenceData initialData) {
         this.data = initialData;
@@ -62,6 +65,11 @@ final class ReferenceState {
     /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
     long getOwnInstallationId() {
         return log.getChanges().getFirst().getId();
+    }
+
+    /** Returns false while a new site may still lack accounts, rotations or halts that the venue already had. */
+    boolean isInstallationComplete() {
+        return installationComplete;
     }
 
     boolean isActive(int site, long installationId) {
@@ -131,6 +139,10 @@ final class ReferenceState {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());
             }
+            case CompleteInstallationDecoder.TEMPLATE_ID ->
+                installationComplete |=
+                        message.decode(new CompleteInstallationDecoder()).installationId() == getOwnInstallationId();
+            case CompleteCommandDecoder.TEMPLATE_ID -> {}
             case SetSiteStateDecoder.TEMPLATE_ID -> advanceSiteState(message.decode(new SetSiteStateDecoder()));
             default ->
                 throw new IllegalStateException(

@@ -32,7 +32,7 @@ final class OperatorRequests {
             session.rejectQuery(queryId, new Rejection(Reason.NOT_PERMITTED, "only an operator can run commands"));
             return;
         }
-        String command = request.command();
+        String command = request.commandName();
         byte[] chunk = new byte[request.bodyLength()];
         request.getBody(chunk, 0, chunk.length);
         if ((body.size() > 0 && queryId != bodyQueryId)
@@ -46,19 +46,19 @@ final class OperatorRequests {
         bodyQueryId = queryId;
         body.writeBytes(chunk);
         if (request.last() == BooleanType.TRUE) {
-            runCommand(queryId, command, body.toByteArray());
+            runCommand(queryId, request.commandId(), command, body.toByteArray());
             body = new ByteArrayOutputStream(0);
         }
     }
 
-    private void runCommand(long queryId, String command, byte[] arguments) {
+    private void runCommand(long queryId, long commandId, String command, byte[] arguments) {
         if (runningCount >= MAX_RUNNING_COUNT) {
             String detail = "the session has " + MAX_RUNNING_COUNT + " unanswered commands";
             session.rejectQuery(queryId, new Rejection(Reason.OVERLOADED, detail));
             return;
         }
         runningCount++;
-        relay.submitCommand(command, arguments, new OperatorRelay.Callback() {
+        relay.submitCommand(commandId, command, arguments, new OperatorRelay.Callback() {
             @Override
             public void onResult(byte[] json) {
                 runningCount--;

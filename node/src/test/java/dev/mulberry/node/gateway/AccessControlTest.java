@@ -57,7 +57,8 @@ class AccessControlTest extends VenueFixture {
                     query -> query.view(HistoryView.LIVE).maxEventCount(9)),
             client -> client.sendMessage(
                     new OperatorRequestEncoder(),
-                    request -> request.last(BooleanType.TRUE).command("halt").putBody(new byte[1], 0, 1)));
+                    request ->
+                            request.last(BooleanType.TRUE).commandName("halt").putBody(new byte[1], 0, 1)));
 
     @Test
     void sendsAnUnauthenticatedClientNothingButALogout() {
