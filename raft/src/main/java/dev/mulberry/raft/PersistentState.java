@@ -134,18 +134,14 @@ final class PersistentState {
     /** Writes whatever changed, and returns false if the write-ahead log had no capacity for all of it. */
     boolean writeChanges() {
         if (hardStatePosition == UNWRITTEN) {
-            long position = writeHardState();
-            if (position == RaftHost.NOT_PERSISTED) {
-                return false;
-            }
-            hardStatePosition = position;
+            hardStatePosition = writeHardState();
         }
         while (writtenIndex < log.getLastIndex()) {
-            long endIndex = log.findBatchEnd(writtenIndex, log.getLastIndex(), maxBatchBytes);
-            long position = writeRecord(encoder.encodeEntries(log, writtenIndex, endIndex));
-            if (position == RaftHost.NOT_PERSISTED) {
+            if (!host.hasCapacityForEntries()) {
                 return false;
             }
+            long endIndex = log.findBatchEnd(writtenIndex, log.getLastIndex(), maxBatchBytes);
+            long position = writeRecord(encoder.encodeEntries(log, writtenIndex, endIndex));
             writtenIndex = endIndex;
             pendingWrites.addLong(position);
             pendingWrites.addLong(endIndex);
@@ -153,15 +149,14 @@ final class PersistentState {
         return true;
     }
 
-    /** Writes second copies of the hard state and of the written entries after {@code index}, or returns false. */
-    boolean rewriteAfter(long index) {
-        boolean written = writeHardState() != RaftHost.NOT_PERSISTED;
-        for (long previousIndex = index; written && previousIndex < writtenIndex; ) {
+    /** Writes second copies of the hard state and of the written entries after {@code index}. */
+    void rewriteAfter(long index) {
+        writeHardState();
+        for (long previousIndex = index; previousIndex < writtenIndex; ) {
             long endIndex = log.findBatchEnd(previousIndex, writtenIndex, maxBatchBytes);
-            written = writeRecord(encoder.encodeEntries(log, previousIndex, endIndex)) != RaftHost.NOT_PERSISTED;
+            writeRecord(encoder.encodeEntries(log, previousIndex, endIndex));
             previousIndex = endIndex;
         }
-        return written;
     }
 
     void onDurable(long position) {

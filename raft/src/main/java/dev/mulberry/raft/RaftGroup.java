@@ -3,7 +3,6 @@ package dev.mulberry.raft;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a replicated log. It does no I/O, reads no clock and is confined to one thread.
@@ -101,12 +100,10 @@ public final class RaftGroup {
     /**
      * Persists the term, the vote and the unapplied entries again, and returns the metadata for a snapshot of the state
      * machine as it is now. Once those records and that snapshot are durable, all earlier records are obsolete.
-     *
-     * @return null if the write-ahead log had no capacity; try again later
      */
-    public @Nullable SnapshotMetadata checkpoint() {
-        long appliedIndex = getAppliedIndex();
-        return state.persistent.rewriteAfter(appliedIndex) ? state.log.describePrefix(appliedIndex) : null;
+    public SnapshotMetadata checkpoint() {
+        state.persistent.rewriteAfter(getAppliedIndex());
+        return state.log.describePrefix(getAppliedIndex());
     }
 
     /**

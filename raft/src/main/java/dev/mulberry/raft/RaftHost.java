@@ -7,17 +7,19 @@ import org.agrona.DirectBuffer;
  * block. A buffer is valid only during the call. A callback may query the group and propose, but not poll it.
  */
 public interface RaftHost {
-    /** What {@link #persist} returns when the write-ahead log has no capacity for the record. */
-    long NOT_PERSISTED = -1;
-
     /** Sends a message to the group's replica on {@code nodeId}. It may be lost, duplicated or reordered. */
     void send(int nodeId, DirectBuffer message, int offset, int length);
 
     /**
+     * Returns whether the write-ahead log takes more new entries. If not, the group asks again in a later poll. Votes and
+     * checkpoints are written regardless, because freeing the log can depend on them.
+     */
+    boolean hasCapacityForEntries();
+
+    /**
      * Appends a record to the write-ahead log. Records become durable in order.
      *
-     * @return the position at which {@link RaftGroup#onDurable} covers the record, or {@link #NOT_PERSISTED}, after
-     *     which the group tries again in a later poll
+     * @return the position at which {@link RaftGroup#onDurable} covers the record
      */
     long persist(DirectBuffer record, int offset, int length);
 

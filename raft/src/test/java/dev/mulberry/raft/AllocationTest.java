@@ -74,6 +74,11 @@ class AllocationTest {
         }
 
         @Override
+        public boolean hasCapacityForEntries() {
+            return true;
+        }
+
+        @Override
         public long persist(DirectBuffer record, int offset, int length) {
             return ++position;
         }

@@ -67,6 +67,14 @@ class ElectionTest {
     }
 
     @Test
+    void electsALeaderWhileEveryLogIsFull() {
+        cluster.nodes.forEach(node -> node.logFull = true);
+        cluster.getNode(1).kill();
+
+        cluster.runUntil(() -> cluster.getNode(2).group.getLeaderId() > 1);
+    }
+
+    @Test
     void transferTakesAFewMillisecondsAndAppliesEarlierProposalsFirst() {
         long commandId = cluster.propose(cluster.getNode(1));
 

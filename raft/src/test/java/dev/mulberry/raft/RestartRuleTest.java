@@ -204,13 +204,11 @@ class RestartRuleTest {
         cluster.propose(getNode(1));
         cluster.runForMillis(5);
         restartAllNodes();
-        getNode(1).logFull = true;
         cluster.healNetwork();
         cluster.runUntil(
                 () -> cluster.nodes.stream().noneMatch(node -> node.getStatus().role() == RoleName.RECOVERING));
         assertThat(getNode(2).group.isRecovered()).isFalse();
 
-        getNode(1).logFull = false;
         getNode(1).restartOn(new TestDisk());
 
         cluster.commitEverywhere();

@@ -95,11 +95,11 @@ final class TestNode implements RaftHost {
     }
 
     void takeSnapshot() {
-        int obsoleteCount = disk.records.size();
-        SnapshotMetadata metadata = snapshotBusy ? null : group.checkpoint();
-        if (metadata == null) {
+        if (snapshotBusy) {
             return;
         }
+        int obsoleteCount = disk.records.size();
+        SnapshotMetadata metadata = group.checkpoint();
         int requiredCount = disk.records.size();
         Snapshot snapshot = new Snapshot(metadata, List.copyOf(commands));
         writeSnapshot(snapshot, () -> {
@@ -117,10 +117,12 @@ final class TestNode implements RaftHost {
     }
 
     @Override
+    public boolean hasCapacityForEntries() {
+        return !logFull;
+    }
+
+    @Override
     public long persist(DirectBuffer record, int offset, int length) {
-        if (logFull) {
-            return NOT_PERSISTED;
-        }
         disk.records.add(copyBytes(record, offset, length));
         startSync();
         return disk.records.size();

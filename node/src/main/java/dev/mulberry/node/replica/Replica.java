@@ -22,7 +22,6 @@ import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.LogPosition;
 import dev.mulberry.storage.history.ShardHistory;
-import dev.mulberry.storage.wal.WalAppender;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -60,7 +59,6 @@ public final class Replica {
     private boolean leader;
     private boolean raftServing;
     private boolean fitToLead = true;
-    private boolean checkpointing;
     private boolean pollingStateMachine;
     private boolean proposedSincePoll;
     private long appliedBytes;
@@ -244,10 +242,7 @@ public final class Replica {
 
     /** Starts a checkpoint, and returns the step that syncs the history and then saves the snapshot. */
     Runnable captureCheckpoint(Runnable onDurable) {
-        checkpointing = true;
-        SnapshotMetadata metadata =
-                Objects.requireNonNull(raftGroup.checkpoint(), "a checkpoint's records are never refused");
-        checkpointing = false;
+        SnapshotMetadata metadata = raftGroup.checkpoint();
         requestPoll();
         incrementCounter("checkpoints");
         Consumer<ShardHistory> archiving = stateMachine.planArchiving();
@@ -333,12 +328,13 @@ public final class Replica {
         }
 
         @Override
+        public boolean hasCapacityForEntries() {
+            return host.getAppender().getFreeBytes() > 0 && !getHistory().isBacklogged();
+        }
+
+        @Override
         public long persist(DirectBuffer record, int offset, int length) {
-            WalAppender appender = host.getAppender();
-            // Only a checkpoint frees a full log, so its records are always taken.
-            boolean accepted = checkpointing
-                    || (appender.getFreeBytes() > 0 && !getHistory().isBacklogged());
-            return accepted ? appender.append(group, record, offset, length) : NOT_PERSISTED;
+            return host.getAppender().append(group, record, offset, length);
         }
 
         @Override
