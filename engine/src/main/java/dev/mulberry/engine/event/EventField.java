@@ -27,6 +27,8 @@ public enum EventField {
     /** {@link Event#FLAG_QUEUED} and {@link Event#FLAG_FIRST}. */
     FLAGS,
     SUSPEND_AFTER_MILLIS,
+    /** 1 plus the site whose AMEND_REQUESTED event this answers, or 0. */
+    FORWARDER,
     /** The site that the event addresses or concerns. */
     SITE,
     INCARNATION,

@@ -4,6 +4,7 @@ import static dev.mulberry.engine.event.EventField.ACCOUNT_ID;
 import static dev.mulberry.engine.event.EventField.EPOCH;
 import static dev.mulberry.engine.event.EventField.FILLED_QUANTITY;
 import static dev.mulberry.engine.event.EventField.FLAGS;
+import static dev.mulberry.engine.event.EventField.FORWARDER;
 import static dev.mulberry.engine.event.EventField.INCARNATION;
 import static dev.mulberry.engine.event.EventField.INDEX_A;
 import static dev.mulberry.engine.event.EventField.INDEX_B;
@@ -39,7 +40,7 @@ public enum EventType {
     /** The origin has committed each log up to these indexes: acknowledgement, causal dependency and evidence. */
     IMPORTED(1, INDEX_A, INDEX_B, INDEX_C),
     /** The request changed nothing. */
-    REJECTED(2, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
+    REJECTED(2, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON, FORWARDER),
     /** A new posting, with each site's share. */
     POSTED(
             3,
@@ -102,11 +103,22 @@ public enum EventType {
     /** An amend is pending until SITE, the posting's home, executes it. */
     AMEND_REQUESTED(13, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, SITE),
     /** An amend is pending because the home's share does not cover it. Each site freezes the posting. */
-    REDUCTION_STARTED(14, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY),
+    REDUCTION_STARTED(
+            14, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, FORWARDER),
     /** Rejects a pending reduction that a later amend or a cancel superseded. */
     REDUCTION_REJECTED(15, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, REASON),
     /** The final answer to an amend of the price alone. QUANTITY is the unchanged total. */
-    REPRICED(16, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, SIDE, PRICE, QUANTITY),
+    REPRICED(
+            16,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            TARGET_REQUEST_ID,
+            POSTING_SITE,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            FORWARDER),
     /** The final answer to an amend of the total. It retires QUANTITY_A to _C from the shares, or issues to the home. */
     AMENDED(
             17,
@@ -120,7 +132,8 @@ public enum EventType {
             QUANTITY,
             QUANTITY_A,
             QUANTITY_B,
-            QUANTITY_C),
+            QUANTITY_C,
+            FORWARDER),
     /** The home saw that nothing is left of the posting, and every site forgets it. It is not reported. */
     POSTING_CLOSED(18, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, FILLED_QUANTITY),
     /** The origin stopped filling the posting because its home is silent. */

@@ -188,6 +188,7 @@ final class Ledger {
     }
 
     private void closePostings(Event event) {
+        pending.queueReviewsOfTarget(event.getAccountId(), getPostingRequestId(event), event.getInstrumentId());
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             int posting = findIfNamed(event, getPostingRequestId(event), event.getInt(EventField.POSTING_SITE), site);
             if (posting != NO_ROW) {

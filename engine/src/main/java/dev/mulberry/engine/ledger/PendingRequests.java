@@ -88,6 +88,11 @@ public final class PendingRequests extends RequestRows {
         return table.get(request, QUANTITY);
     }
 
+    /** Returns the {@link EventField#FORWARDER} of the request's answer. A client may send one id to several sites. */
+    public int getForwarder(int request) {
+        return getKind(request) == KIND_FORWARDED_AMEND ? 1 + table.getInt(request, ORIGIN) : 0;
+    }
+
     public boolean isTombstone(int request) {
         return getKind(request) == KIND_CANCEL && getPostingSite(request) == Event.UNKNOWN_SITE;
     }
@@ -178,6 +183,7 @@ public final class PendingRequests extends RequestRows {
             if (getKind(request) == kind
                     && getRequestId(request) == answer.getRequestId()
                     && getOwner(request) == owner
+                    && getForwarder(request) == answer.get(EventField.FORWARDER)
                     && (anyPostingSite || getPostingSite(request) == answer.get(EventField.POSTING_SITE))) {
                 deleteRow(request);
                 return;

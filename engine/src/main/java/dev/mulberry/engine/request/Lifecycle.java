@@ -3,6 +3,7 @@ package dev.mulberry.engine.request;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
@@ -75,6 +76,8 @@ public final class Lifecycle {
         } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED
                 && !state.membership().isJoining()) {
             massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
+        } else if (event.getType() == EventType.FENCE_VOTE && event.get(EventField.SITE) == state.getLocalSite()) {
+            duties.awaitUsableReserve();
         } else if (event.getType() == EventType.SITE_JOINED) {
             restartScans();
         } else if (origin == state.getLocalSite()

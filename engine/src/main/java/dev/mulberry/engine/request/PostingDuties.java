@@ -26,8 +26,8 @@ final class PostingDuties {
     /** The earliest shard time at which a posting's suspension timeout passes, or 0. */
     private final Scalar nextSuspensionNanos;
 
-    /** 1 if a frozen posting's reserve could not be released, because the reserve was not usable then. */
-    private final Scalar releaseOwed;
+    /** 1 if a frozen posting or a resting order may be waiting for this site's reserve to become usable. */
+    private final Scalar awaitsReserve;
 
     PostingDuties(ShardState state, EventLog log, QuotaMover mover) {
         this.state = state;
@@ -37,20 +37,25 @@ final class PostingDuties {
         this.mover = mover;
         localSite = state.getLocalSite();
         nextSuspensionNanos = state.store().createScalar();
-        releaseOwed = state.store().createScalar();
+        awaitsReserve = state.store().createScalar();
     }
 
     /** Returns the shard time from which all postings need another review. */
     long getNextScanNanos() {
-        if (releaseOwed.get() != 0 && mover.isReserveUsable()) {
+        if (awaitsReserve.get() != 0 && mover.isReserveUsable()) {
             return 0;
         }
         return nextSuspensionNanos.get() == 0 ? Long.MAX_VALUE : nextSuspensionNanos.get();
     }
 
+    /** Has the shard scanned once its reserve is usable. */
+    void awaitUsableReserve() {
+        awaitsReserve.set(1);
+    }
+
     void beginScan() {
         nextSuspensionNanos.set(0);
-        releaseOwed.set(0);
+        awaitsReserve.set(mover.isReserveUsable() ? 0 : 1);
     }
 
     void review(int posting) {
@@ -89,7 +94,7 @@ final class PostingDuties {
 
     private void releaseReserve(int posting) {
         if (escrow.getReleasableReserve(posting) > 0 && mover.release(posting, localSite, Long.MAX_VALUE) == 0) {
-            releaseOwed.set(1);
+            awaitUsableReserve();
         }
         mover.flush();
     }

@@ -23,6 +23,9 @@ final class Request {
     /** A posting's suspension timeout or an order's quota wait. */
     int timeoutMillis;
 
+    /** See {@link EventField#FORWARDER}. */
+    private int forwarder;
+
     Request reset(int newAccountId, long newRequestId, int newInstrumentId, long newTargetRequestId) {
         accountId = newAccountId;
         requestId = newRequestId;
@@ -34,6 +37,7 @@ final class Request {
         quantity = 0;
         minQuantity = 0;
         timeoutMillis = 0;
+        forwarder = 0;
         return this;
     }
 
@@ -43,6 +47,7 @@ final class Request {
                 pending.getRequestId(row),
                 pending.getInstrumentId(row),
                 pending.getTargetRequestId(row));
+        forwarder = pending.getForwarder(row);
         price = pending.getPrice(row);
         quantity = pending.getQuantity(row);
         return this;
@@ -58,7 +63,8 @@ final class Request {
     Event beginAnswer(EventLog log, EventType type, int postingSite) {
         return log.beginAnswer(type, accountId, requestId, instrumentId)
                 .set(EventField.TARGET_REQUEST_ID, targetRequestId)
-                .set(EventField.POSTING_SITE, postingSite);
+                .set(EventField.POSTING_SITE, postingSite)
+                .set(EventField.FORWARDER, forwarder);
     }
 
     void reject(EventLog log, Reason reason) {

@@ -129,7 +129,7 @@ public final class RequestIntake {
     /** Runs the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
         switch (lifecycle.getDeferredCancels().removeOldest(request)) {
-            case DeferredCancels.KIND_CANCEL -> admitRequest(CancelCommandDecoder.TEMPLATE_ID, 0);
+            case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
             case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().accept(request);
             default -> lifecycle.getCancels().cancelOrder(request);
         }
@@ -158,12 +158,27 @@ public final class RequestIntake {
             lifecycle.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
         } else {
-            log.acknowledgeImports();
-            long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
-            requests.addRequest(
-                    request.accountId, request.requestId, request.instrumentId, argumentHash, firstEventIndex);
+            rememberRequest(argumentHash);
             runRequest(templateId, status == RequestTable.Status.CANCELLED);
         }
+    }
+
+    /** A deferred cancel was reported as accepted, so it runs even if another request has taken its id since. */
+    private void runAcceptedCancel() {
+        long argumentHash = request.hashArguments(CancelCommandDecoder.TEMPLATE_ID);
+        if (state.requests().getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash)
+                != RequestTable.Status.DUPLICATE) {
+            rememberRequest(argumentHash);
+            lifecycle.getCancels().run(request);
+        }
+    }
+
+    /** Records that the next local event is the first answer to {@link #request}. */
+    private void rememberRequest(long argumentHash) {
+        log.acknowledgeImports();
+        long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
+        state.requests()
+                .addRequest(request.accountId, request.requestId, request.instrumentId, argumentHash, firstEventIndex);
     }
 
     /** A cancel is safe to repeat and to defer, so fewer conditions refuse it. */
