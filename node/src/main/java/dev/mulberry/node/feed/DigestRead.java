@@ -3,11 +3,9 @@ package dev.mulberry.node.feed;
 import dev.mulberry.protocol.DigestEncoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.RunningHash;
-import dev.mulberry.storage.history.HistoryPage;
-import dev.mulberry.storage.history.HistoryQuery;
-import dev.mulberry.storage.history.OriginLog;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -39,13 +37,20 @@ final class DigestRead {
                     Reason.NOT_CAUGHT_UP,
                     "throughTimestamp " + throughTimestamp + " is after the frontier " + frontier);
         } else {
-            readOrigin(0);
+            new CutSearch(
+                            history,
+                            found -> {
+                                cut.advanceTo(found);
+                                readOrigin(0);
+                            },
+                            failure -> step.sendReadFailure(queryId, failure))
+                    .findAtTimestamp(throughTimestamp);
         }
     }
 
     private void readOrigin(int origin) {
         if (origin < history.getOriginCount()) {
-            findCut(origin, history.getLog(origin).getStartPosition().index() + 1);
+            addOrigin(origin, LogPosition.getIndex(cut.get(origin)));
             return;
         }
         FrameWriter frames = new FrameWriter();
@@ -60,35 +65,14 @@ final class DigestRead {
         step.sendLast(frames);
     }
 
-    /** Searches from {@code fromIndex} for the first event after the timestamp. */
-    private void findCut(int origin, long fromIndex) {
-        OriginLog log = history.getLog(origin);
-        long lastIndex = log.getLastIndex();
-        log.read(HistoryQuery.ofRange(fromIndex, lastIndex, 1).withMinTimestamp(throughTimestamp + 1), page -> {
-            if (page.getStatus() != HistoryPage.Status.OK) {
-                step.sendReadFailure(queryId, MergedHistory.getFailure(page));
-            } else if (page.getEventCount() > 0) {
-                onLaterEventFound(origin, page.getEvent(0).getIndex());
-            } else if (page.getNextIndex() > lastIndex) {
-                addOrigin(origin, lastIndex);
-            } else {
-                findCut(origin, page.getNextIndex());
-            }
-        });
-    }
-
-    private void onLaterEventFound(int origin, long index) {
-        long archivedIndex = history.getLog(origin).getStartPosition().index();
-        if (archivedIndex > 0 && index <= archivedIndex + 1) {
+    private void addOrigin(int origin, long index) {
+        if (index > 0
+                && index <= history.getLog(origin).getStartPosition().index()
+                && history.getLastTimestamp(origin) > throughTimestamp) {
             // Archived events may be after the timestamp too.
             step.sendReadFailure(queryId, Reason.HISTORY_EXPIRED);
-        } else {
-            addOrigin(origin, index - 1);
+            return;
         }
-    }
-
-    private void addOrigin(int origin, long index) {
-        cut.set(origin, history.getPosition(origin, index));
         history.getLog(origin).readRunningHash(index, runningHash -> {
             if (runningHash.isEmpty()) {
                 step.sendReadFailure(queryId, Reason.UNAVAILABLE);

@@ -44,16 +44,24 @@ final class HistoryPageRead {
         queryId = query.queryId();
         instrumentId = query.instrumentId();
         maxEventCount = Math.max(1, query.maxEventCount());
-        Cursor requestedAfter = Cursor.of(query::after);
-        after = requestedAfter.countEvents() == 0 ? history.getStart() : requestedAfter;
+        after = Cursor.of(query::after);
         frontier = step.shard().getEngine().getFrontier();
         maxTimestamp = query.view() == HistoryView.STABLE ? frontier : Long.MAX_VALUE;
     }
 
     void start() {
+        if (after.countEvents() == 0 && history.getStart().countEvents() > 0) {
+            new CutSearch(history, this::readPage, failure -> step.sendReadFailure(queryId, failure))
+                    .findCompleteSuffix();
+        } else {
+            readPage(after);
+        }
+    }
+
+    private void readPage(Cursor start) {
         HistoryQuery filter =
                 history.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
-        history.readPage(after, filter, maxTimestamp, page -> {
+        history.readPage(start, filter, maxTimestamp, page -> {
             if (page.failure() == Reason.NONE) {
                 BackgroundExecutor executor = step.shard().getLoopContext().getBackgroundExecutor();
                 executor.submit(() -> formatPage(page.truncate(maxEventCount)), step::sendLast);

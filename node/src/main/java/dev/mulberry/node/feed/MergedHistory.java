@@ -43,6 +43,10 @@ final class MergedHistory {
         return LogPosition.pack(shard.getEngine().getIncarnationAt(origin, index), index);
     }
 
+    long getLastTimestamp(int origin) {
+        return shard.getEngine().getLastTimestamp(origin);
+    }
+
     long getEndPosition(int origin) {
         return origin < originCount ? getPosition(origin, getLog(origin).getLastIndex()) : LogPosition.START;
     }

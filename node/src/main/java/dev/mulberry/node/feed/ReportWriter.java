@@ -26,7 +26,11 @@ public final class ReportWriter {
 
     /** Returns whether {@code event} is the final outcome of the request that it names. */
     public static boolean isTerminal(Event event) {
-        return switch (getReportType(event.getType())) {
+        return isTerminal(getReportType(event.getType()), event);
+    }
+
+    private static boolean isTerminal(ReportType type, Event event) {
+        return switch (type) {
             case POSTED, EXPIRED, REJECTED, AMENDED, CANCELLED -> true;
             case FILL -> event.get(EventField.REMAINING_QUANTITY) == 0;
             default -> false;
@@ -35,17 +39,18 @@ public final class ReportWriter {
 
     /** Appends the reports of {@code event} that {@code accountId} may see: none, one, or both sides of a fill. */
     public void writeReports(FrameWriter output, int accountId, int origin, long position, Event event) {
-        if (getReportType(event.getType()) == ReportType.NULL_VAL) {
+        ReportType type = getReportType(event.getType());
+        if (type == ReportType.NULL_VAL) {
             return;
         }
         boolean bothSides = accountId == ALL_ACCOUNTS && event.getType() == EventType.FILL;
         if (accountId == ALL_ACCOUNTS || accountId == event.getAccountId()) {
-            beginReport(output, origin, position, event);
-            writeRequesterFields(event, bothSides);
+            beginReport(output, type, origin, position, event);
+            writeRequesterFields(event, isTerminal(type, event), bothSides);
             output.endFrame(report);
         }
         if (bothSides || (accountId != ALL_ACCOUNTS && accountId == event.getPostingAccountId())) {
-            beginReport(output, origin, position, event);
+            beginReport(output, type, origin, position, event);
             writeMakerFields(event);
             output.endFrame(report);
         }
@@ -67,20 +72,20 @@ public final class ReportWriter {
                 .remainingQuantity(Protocol.UNKNOWN_QUANTITY));
     }
 
-    private void beginReport(FrameWriter output, int origin, long position, Event event) {
+    private void beginReport(FrameWriter output, ReportType type, int origin, long position, Event event) {
         output.beginFrame(report)
                 .shard(shardId)
                 .origin((short) origin)
                 .position(position)
                 .timestamp(event.getTimestamp())
-                .reportType(getReportType(event.getType()))
+                .reportType(type)
                 .reason(event.getReason())
                 .instrumentId(event.getInstrumentId())
                 .price(event.get(EventField.PRICE))
                 .quantity(event.get(EventField.QUANTITY));
     }
 
-    private void writeRequesterFields(Event event, boolean continued) {
+    private void writeRequesterFields(Event event, boolean terminal, boolean continued) {
         report.side(event.getSide())
                 .accountId(event.getAccountId())
                 .requestId(event.getRequestId())
@@ -90,7 +95,7 @@ public final class ReportWriter {
                 .counterpartyAccountId(event.getInt(EventField.POSTING_ACCOUNT_ID))
                 .counterpartyRequestId(event.get(EventField.POSTING_REQUEST_ID))
                 .flags()
-                .terminal(isTerminal(event))
+                .terminal(terminal)
                 .queued(event.hasFlag(Event.FLAG_QUEUED))
                 .duplicate(duplicate)
                 .continued(continued);
