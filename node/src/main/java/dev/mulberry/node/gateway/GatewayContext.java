@@ -31,6 +31,7 @@ final class GatewayContext {
     private final NodeContext node;
     private final LoopContext loop;
     private int pauseThresholdBytes;
+    private long channelsToPoll;
 
     GatewayContext(NodeContext node, LoopContext loop) {
         this.node = node;
@@ -61,6 +62,21 @@ final class GatewayContext {
         subscribedSessions.remove(session);
         getAccountState(session.getReportAccountId()).getSubscribers().remove(session);
         updatePauseThreshold();
+    }
+
+    void requestChannelPoll(int shardId) {
+        channelsToPoll |= 1L << shardId;
+    }
+
+    boolean hasChannelsToPoll() {
+        return channelsToPoll != 0;
+    }
+
+    /** Returns and clears one bit per shard whose channel has new work. */
+    long takeChannelsToPoll() {
+        long shardMask = channelsToPoll;
+        channelsToPoll = 0;
+        return shardMask;
     }
 
     CommandPool getCommandPool() {

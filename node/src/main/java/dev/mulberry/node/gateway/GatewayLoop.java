@@ -63,6 +63,7 @@ public final class GatewayLoop implements ClientAcceptor {
     private final RequestHandler requests;
     private final QueryHandler queries;
     private final OperatorRelay operatorRelay;
+    private long channelDeadlineNanos;
 
     public GatewayLoop(NodeContext node, LoopContext loop) {
         context = new GatewayContext(node, loop);
@@ -117,12 +118,23 @@ public final class GatewayLoop implements ClientAcceptor {
         long deadlineNanos = Math.min(operatorRelay.poll(), sessions.sweepSessions(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryRouter.poll(nowNanos));
-        // Closed sessions give the channels work, and the channels' timeouts give sessions output.
+        // Commands go first, because each write to a client takes microseconds.
+        pollChannels(nowNanos);
         sessions.flushSessions(nowNanos);
-        for (int shardId = 0; shardId < channels.size(); shardId++) {
-            deadlineNanos = Math.min(deadlineNanos, channels.get(shardId).poll(nowNanos));
-        }
+        deadlineNanos = Math.min(deadlineNanos, context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos);
         return Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
+    }
+
+    private void pollChannels(long nowNanos) {
+        long shardMask = context.takeChannelsToPoll();
+        if (nowNanos >= channelDeadlineNanos) {
+            channelDeadlineNanos = NO_DEADLINE;
+            shardMask = -1L >>> (Long.SIZE - channels.size());
+        }
+        for (; shardMask != 0; shardMask &= shardMask - 1) {
+            ShardChannel channel = channels.get(Long.numberOfTrailingZeros(shardMask));
+            channelDeadlineNanos = Math.min(channelDeadlineNanos, channel.poll(nowNanos));
+        }
     }
 
     private void onFeedMessage(ShardChannel channel, int templateId) {

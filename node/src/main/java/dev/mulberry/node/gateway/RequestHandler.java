@@ -15,6 +15,7 @@ import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * so a client cannot name another account's posting or order.
  */
 final class RequestHandler {
+    private static final int UNKNOWN_SHARD = -1;
     private static final Rejection NOT_SUBSCRIBED =
             new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
     private static final Rejection OPERATOR_REQUEST = new Rejection(Reason.NOT_PERMITTED, "an operator cannot trade");
@@ -42,6 +44,8 @@ final class RequestHandler {
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private final LongAdder requestCounter;
+    /** A copy of a mapping that never changes. It stays in the CPU cache, which 60,000 instrument objects do not. */
+    private byte[] shardByInstrument = new byte[0];
 
     RequestHandler(GatewayContext context, List<ShardChannel> channels) {
         this.context = context;
@@ -160,18 +164,34 @@ final class RequestHandler {
     }
 
     private void routeCommand(PendingCommand command) {
-        Instrument instrument = context.getNode().getReferenceData().findInstrument(command.instrumentId);
-        if (instrument == null) {
+        int shardId = findShard(command.instrumentId);
+        if (shardId == UNKNOWN_SHARD) {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
         }
-        ShardChannel channel = channels.get(instrument.shard());
+        ShardChannel channel = channels.get(shardId);
         Rejection rejection = checkLoad(channel, command);
         if (rejection == null) {
             channel.submitCommand(command);
         } else {
             context.rejectCommand(command, rejection);
         }
+    }
+
+    private int findShard(int instrumentId) {
+        if (instrumentId >= shardByInstrument.length) {
+            List<Instrument> instruments = context.getNode().getReferenceData().getInstruments();
+            int knownCount = shardByInstrument.length;
+            if (instrumentId < instruments.size()) {
+                shardByInstrument = Arrays.copyOf(shardByInstrument, instruments.size());
+                instruments
+                        .subList(knownCount, instruments.size())
+                        .forEach(added -> shardByInstrument[added.id()] = (byte) added.shard());
+            }
+        }
+        return instrumentId >= 0 && instrumentId < shardByInstrument.length
+                ? shardByInstrument[instrumentId]
+                : UNKNOWN_SHARD;
     }
 
     private @Nullable Rejection checkLoad(ShardChannel channel, PendingCommand command) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.control.Account;
+import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.AccountRole;
@@ -37,6 +38,8 @@ final class Session {
     private long deferredUntilNanos = Loop.NO_DEADLINE;
     private boolean recentlyFlushed;
     private boolean closed;
+    private boolean dealer;
+    private long referenceDataVersion = -1;
     private long silenceTimeoutNanos = LOGON_TIMEOUT_NANOS;
     private long lastReceiveNanos;
     private @Nullable Account account;
@@ -63,6 +66,11 @@ final class Session {
 
     void setAccount(Account account) {
         this.account = account;
+        dealer = account.role() == AccountRole.DEALER;
+    }
+
+    boolean isDealer() {
+        return dealer;
     }
 
     boolean isOperator() {
@@ -83,8 +91,12 @@ final class Session {
 
     /** Applies changed limits, and closes the session if its secret has been replaced. */
     void refreshAccount() {
-        Account current =
-                context.getNode().getReferenceData().findAccount(getAccount().id());
+        ReferenceData referenceData = context.getNode().getReferenceData();
+        if (referenceData.getVersion() == referenceDataVersion) {
+            return;
+        }
+        referenceDataVersion = referenceData.getVersion();
+        Account current = referenceData.findAccount(getAccount().id());
         if (current != null && current.secretHash().equals(getAccount().secretHash())) {
             account = current;
         } else {

@@ -6,6 +6,7 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
@@ -38,6 +39,11 @@ final class SessionRegistry {
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final int SWEEP_SLICE_SIZE = 256;
+
+    /** A draining node sends its clients away gradually, so that the other nodes see no burst of reconnections. */
+    private static final int MAX_DRAINED_PER_SLICE = 32;
+
+    private static final String DRAINING_DETAIL = "this node is being drained; use another node of the site";
     private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ArrayDeque<Session> sweepOrder = new ArrayDeque<>();
@@ -79,6 +85,8 @@ final class SessionRegistry {
         } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
             context.getCounter("gateway_authentication_failures").increment();
             session.logOut(Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
+        } else if (context.getNode().isDraining() && account.role() != AccountRole.OPERATOR) {
+            session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
         } else {
             acceptLogon(session, account, intervalMillis);
         }
@@ -113,10 +121,15 @@ final class SessionRegistry {
     /** Checks the timers of a slice of the sessions, and returns when the next slice is due. */
     long sweepSessions(long nowNanos) {
         if (nowNanos >= nextSweepNanos) {
+            int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
             for (int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
                     remainingCount > 0;
                     remainingCount--) {
                 Session session = sweepOrder.remove();
+                if (drainBudget > 0 && session.isAuthenticated() && !session.isOperator()) {
+                    drainBudget--;
+                    session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
+                }
                 if (!session.isClosed()) {
                     checkSession(session, nowNanos);
                     sweepOrder.add(session);

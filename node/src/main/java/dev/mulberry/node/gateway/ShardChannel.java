@@ -52,7 +52,6 @@ final class ShardChannel {
     private boolean probeRequested;
     private long lastSendNanos;
     private long answerDeadlineNanos = Loop.NO_DEADLINE;
-    private long pollDeadlineNanos;
 
     ShardChannel(GatewayContext context, int shardId, CommandQueue.DuplicateListener duplicateListener) {
         this.duplicateListener = duplicateListener;
@@ -91,19 +90,19 @@ final class ShardChannel {
 
     void submitCommand(PendingCommand command) {
         probeRequested |= !commands.addCommand(command);
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
     }
 
     /** Asks the leader for its cursor, which it otherwise sends only with this gateway's events. */
     void requestProbe() {
         probeRequested = true;
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
     }
 
     void addSession(Session session, Cursor unconfirmed) {
         reports.addStream(session.getStream(shardId), unconfirmed);
         writePresence(session);
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
     }
 
     /** Ends the stream of a session that its {@link AccountState} no longer lists. */
@@ -115,7 +114,7 @@ final class ShardChannel {
                 && context.getAccountState(accountId).getSubscribers().isEmpty()) {
             batch.endMessage(batch.beginMessage(new RemoveAccountEncoder()).accountId(accountId));
         }
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
     }
 
     void onLeaderAnnounced(int nodeId, long announcedTerm) {
@@ -157,13 +156,11 @@ final class ShardChannel {
         reports.getConfirmations().advance(header.confirmedPosition(), progress.getCursor());
         commands.onBatchEnd(header.appliedCommandNumber(), context.getNowNanos());
         answerDeadlineNanos = Loop.NO_DEADLINE;
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
     }
 
     long poll(long nowNanos) {
-        if (nowNanos < pollDeadlineNanos) {
-            return pollDeadlineNanos;
-        }
+
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
@@ -175,13 +172,15 @@ final class ShardChannel {
         boolean waiting =
                 hasItems() || !commands.isEmpty() || !reports.getReplays().isIdle();
         long intervalNanos = waiting ? PROBE_INTERVAL_NANOS : FeedService.KEEPALIVE_INTERVAL_NANOS;
-        // All channels share one grid of deadlines, so that their probes share a write per peer.
+        // All channels share one grid of deadlines, so that their probes share a write per peer. A recent
+        // command is about to be answered, and needs no probe.
         long intervalStartNanos = nowNanos - nowNanos % intervalNanos;
-        if (hasItems() || (probeRequested && isEstablished()) || lastSendNanos < intervalStartNanos) {
+        if (hasItems()
+                || (probeRequested && isEstablished())
+                || lastSendNanos < intervalStartNanos - (waiting ? intervalNanos / 2 : 0)) {
             sendBatch(nowNanos);
         }
-        pollDeadlineNanos = intervalStartNanos + intervalNanos;
-        return pollDeadlineNanos;
+        return intervalStartNanos + intervalNanos;
     }
 
     /** Ends the subscription. The next one opens at once if this one worked, and otherwise with the next probe. */
@@ -197,7 +196,7 @@ final class ShardChannel {
         sentSequence = 0;
         receivedSequence = 0;
         answerDeadlineNanos = Loop.NO_DEADLINE;
-        pollDeadlineNanos = 0;
+        context.requestChannelPoll(shardId);
         clearBatch();
     }
 

@@ -2,8 +2,6 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.runtime.Loop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -12,7 +10,8 @@ import org.agrona.collections.LongArrayQueue;
 /**
  * Decides when each session's output is written. With a connection per account, writes are the largest cost of an order.
  *
- * <p>Answers and local fills are written at the end of the poll. Confirmations and other sites' fills have already spent
+ * <p>Answers and local fills are written at the end of the poll, traders' first.
+ * Confirmations and other sites' fills have already spent
  * tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. They also arrive in
  * bursts, and writing only a few per poll keeps such a burst from delaying new orders.
  */
@@ -24,7 +23,8 @@ final class WriteScheduler {
 
     private static final int MAX_EARLY_WRITES_PER_POLL = 8;
 
-    private final List<Session> urgentSessions = new ArrayList<>();
+    private final ArrayDeque<Session> urgentSessions = new ArrayDeque<>();
+    private final ArrayDeque<Session> urgentDealerSessions = new ArrayDeque<>();
     /** Holds a session once per deferral within the delay. An entry is stale if the session was written since. */
     private final ArrayDeque<Session> deferredSessions = new ArrayDeque<>();
 
@@ -36,7 +36,7 @@ final class WriteScheduler {
     }
 
     void addUrgentSession(Session session) {
-        urgentSessions.add(session);
+        (session.isDealer() ? urgentDealerSessions : urgentSessions).add(session);
     }
 
     /** Returns the time from which the session's output is due. */
@@ -47,15 +47,7 @@ final class WriteScheduler {
     }
 
     void flushSessions(long nowNanos, Consumer<Session> closeHandler) {
-        int writeCount = 0;
-        for (; writeCount < urgentSessions.size(); writeCount++) {
-            Session session = urgentSessions.get(writeCount);
-            session.flush();
-            if (session.isClosed()) {
-                closeHandler.accept(session);
-            }
-        }
-        urgentSessions.clear();
+        int writeCount = flushAll(urgentSessions, closeHandler) + flushAll(urgentDealerSessions, closeHandler);
         int earlyWriteLimit = writeCount + MAX_EARLY_WRITES_PER_POLL;
         while (!dueTimesNanos.isEmpty()
                 && dueTimesNanos.peekLong() + (writeCount < earlyWriteLimit ? 0 : TIMER_SLACK_NANOS) <= nowNanos) {
@@ -69,9 +61,18 @@ final class WriteScheduler {
     }
 
     long getDeadlineNanos() {
-        if (!urgentSessions.isEmpty()) {
-            return 0;
-        }
         return dueTimesNanos.isEmpty() ? Loop.NO_DEADLINE : dueTimesNanos.peekLong() + TIMER_SLACK_NANOS;
+    }
+
+    private static int flushAll(ArrayDeque<Session> sessions, Consumer<Session> closeHandler) {
+        int sessionCount = sessions.size();
+        while (!sessions.isEmpty()) {
+            Session session = sessions.remove();
+            session.flush();
+            if (session.isClosed()) {
+                closeHandler.accept(session);
+            }
+        }
+        return sessionCount;
     }
 }

@@ -7,6 +7,7 @@ import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Reason;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,16 @@ class AdmissionTest extends VenueFixture {
         venue.runMillis(600);
         assertThat(trader.reports).extracting(Report::requestId).containsExactly(1L);
         assertThat(dealer.getReportTypes()).endsWith(CANCELLED);
+    }
+
+    @Test
+    void sendsAllButOperatorsAwayFromADrainingNode() {
+        venue.getNode(NodeId.parseName("a2")).setDraining(true);
+        FakeClient operator = venue.connect("a2", "operator");
+        assertThat(venue.connect("a2", "trader-2").reasons).containsExactly(Reason.SHUTTING_DOWN);
+        venue.runMillis(300);
+        assertThat(trader.reasons).containsExactly(Reason.SHUTTING_DOWN);
+        assertThat(operator.closed).isFalse();
     }
 
     @Test

@@ -101,7 +101,8 @@ final class FakeVenue implements TimeSource, Transport {
     void changeAccount(String name, UnaryOperator<Account> change) {
         for (NodeContext node : nodesById.values()) {
             ReferenceData data = node.getReferenceData();
-            node.setReferenceData(data.withAccounts(List.of(change.apply(data.findAccount(name)))));
+            node.setReferenceData(data.withAccounts(List.of(change.apply(data.findAccount(name))))
+                    .withVersion(data.getVersion() + 1));
         }
     }
 

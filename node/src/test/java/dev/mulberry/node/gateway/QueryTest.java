@@ -65,6 +65,21 @@ class QueryTest extends VenueFixture {
     }
 
     @Test
+    void returnsAGapFreeSuffixAfterRetention() {
+        FakeClient remote = venue.connect("b1", "trader-2");
+        for (int round = 0; round < 20; round++) {
+            buyUnits(trader, 1 + round * 1000, 1000);
+            buyUnits(remote, 1 + round, 1);
+        }
+        List<Row> all = readHistory(venue.connect("c1", "operator"), HistoryView.STABLE, 1000);
+        leader.getHistory().getLog(FakeVenue.SITE_A).archive(19_000, Long.MAX_VALUE);
+        List<Row> retained = readHistory(venue.connect("a1", "operator"), HistoryView.STABLE, 1000);
+        assertThat(retained)
+                .hasSizeBetween(1000, 19_000)
+                .isEqualTo(all.subList(all.size() - retained.size(), all.size()));
+    }
+
+    @Test
     void stallsTheStableHistoryButNotTheLiveOneDuringAPartition() {
         venue.shipping = false;
         buyUnits(trader, 1, 5);
