@@ -172,7 +172,9 @@ public final class SessionChecker implements SessionListener {
         recorder.recordOccurrence("rejection." + reason, accountId, request, detail);
         getRequest(request.requestId()).markFinal(reason);
         // A closing session abandons its cancels, and onClosed then checks why it closed.
-        boolean mayRefuseCancel = reason == Reason.SITE_RETIRED || detail.contains("the session is closed");
+        boolean mayRefuseCancel = reason == Reason.SITE_RETIRED
+                || detail.contains(Reason.SITE_RETIRED.name())
+                || detail.contains("the session is closed");
         require(!request.isCancel() || mayRefuseCancel, "cancel was refused as %s: %s", reason, request);
         if (reason != Reason.OUTCOME_UNKNOWN) {
             checkers.getRequestChecker().checkRefusal(accountId, request, reason);

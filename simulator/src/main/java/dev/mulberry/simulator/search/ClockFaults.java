@@ -15,6 +15,9 @@ final class ClockFaults {
     private static final List<Duration> ERRORS =
             List.of(Duration.ofMillis(550), Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofHours(8));
 
+    /** Outlasts a node's samples of the previous fault. Two wrong sites of three would be a majority. */
+    private static final Duration FAULT_SPACING = Duration.ofMillis(2500);
+
     private final Simulation simulation;
     private final RandomChoices choices;
     private boolean isFaultActive;
@@ -66,7 +69,7 @@ final class ClockFaults {
         }
         return () -> {
             corrections.forEach(Runnable::run);
-            isFaultActive = false;
+            simulation.getCluster().getScheduler().schedule(FAULT_SPACING, () -> isFaultActive = false);
         };
     }
 }
