@@ -175,12 +175,19 @@ final class ReportDispatcher {
             }
             stream.delivered.set(origin, position);
             boolean fill = event.getType() == EventType.FILL;
-            FrameWriter output = fill && origin != site ? session.getDeferredOutput() : session.getOutput();
+            FrameWriter output = fill ? selectFillOutput(session, origin) : session.getOutput();
             reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
             if (fill && origin == site) {
                 confirmations.addLocalFill(stream, position);
             }
         }
+    }
+
+    private FrameWriter selectFillOutput(Session session, int origin) {
+        if (origin != site) {
+            return session.getDeferredOutput();
+        }
+        return session.getReportAccountId() == event.getAccountId() ? session.getOutput() : session.getPacedOutput();
     }
 
     private void sendPosition(ReportStream stream) {

@@ -24,6 +24,7 @@ final class Session {
 
     private static final int MAX_DEFERRED_BYTES = 3 * 1024;
     private static final int MAX_IDLE_BUFFER_BYTES = 16 * 1024;
+    private static final long BUFFER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
 
@@ -36,7 +37,7 @@ final class Session {
 
     private boolean flushScheduled;
     private long deferredUntilNanos = Loop.NO_DEADLINE;
-    private boolean recentlyFlushed;
+    private long lastWriteNanos;
     private boolean closed;
     private boolean dealer;
     private long referenceDataVersion = -1;
@@ -110,10 +111,11 @@ final class Session {
             long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos);
             String missing = account == null ? "logon" : "message";
             logOut(Reason.HEARTBEAT_TIMEOUT, "no " + missing + " arrived within " + timeoutMillis + " ms");
-        } else if (!recentlyFlushed && !flushScheduled && output.getBuffer().capacity() > MAX_IDLE_BUFFER_BYTES) {
+        } else if (nowNanos - lastWriteNanos > BUFFER_IDLE_NANOS
+                && output.getLength() == 0
+                && output.getBuffer().capacity() > MAX_IDLE_BUFFER_BYTES) {
             output = new FrameWriter();
         }
-        recentlyFlushed = false;
     }
 
     /** @param newReportAccountId the session's own account, or {@link ReportWriter#ALL_ACCOUNTS} for a drop copy */
@@ -172,6 +174,13 @@ final class Session {
         return output;
     }
 
+    /** Returns the writer for output that waits only if the session has just been written to. */
+    FrameWriter getPacedOutput() {
+        return flushScheduled || context.getNowNanos() - lastWriteNanos >= WriteScheduler.MIN_DELAY_NANOS
+                ? getOutput()
+                : getDeferredOutput();
+    }
+
     boolean isDeferredUntil(long dueNanos) {
         return !closed && deferredUntilNanos == dueNanos;
     }
@@ -214,14 +223,14 @@ final class Session {
     }
 
     /** Ends a poll. A closed session is flushed exactly once. */
-    void flush() {
+    void flush(long nowNanos) {
         if (closed) {
             connection.close();
         } else {
             sendOutput();
             flushScheduled = false;
             deferredUntilNanos = Loop.NO_DEADLINE;
-            recentlyFlushed = true;
+            lastWriteNanos = nowNanos;
         }
     }
 

@@ -10,13 +10,13 @@ import org.agrona.collections.LongArrayQueue;
 /**
  * Decides when each session's output is written. With a connection per account, writes are the largest cost of an order.
  *
- * <p>Answers and local fills are written at the end of the poll, traders' first.
- * Confirmations and other sites' fills have already spent
- * tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. They also arrive in
- * bursts, and writing only a few per poll keeps such a burst from delaying new orders.
+ * <p>Answers are written at the end of the poll, traders' first. Confirmations and other sites' fills have already spent
+ * tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. So may a local fill of
+ * a dealer who has just been written to. Deferred output arrives in bursts, and writing only a little of it per poll
+ * keeps a burst from delaying new orders.
  */
 final class WriteScheduler {
-    private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** A busy loop polls within this much anyway, so deferred output causes no wake-up of its own. */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -47,13 +47,14 @@ final class WriteScheduler {
     }
 
     void flushSessions(long nowNanos, Consumer<Session> closeHandler) {
-        int writeCount = flushAll(urgentSessions, closeHandler) + flushAll(urgentDealerSessions, closeHandler);
+        int writeCount = flushAll(urgentSessions, nowNanos, closeHandler)
+                + flushAll(urgentDealerSessions, nowNanos, closeHandler);
         int earlyWriteLimit = writeCount + MAX_EARLY_WRITES_PER_POLL;
         while (!dueTimesNanos.isEmpty()
                 && dueTimesNanos.peekLong() + (writeCount < earlyWriteLimit ? 0 : TIMER_SLACK_NANOS) <= nowNanos) {
             Session session = deferredSessions.remove();
             if (session.isDeferredUntil(dueTimesNanos.pollLong())) {
-                session.flush();
+                session.flush(nowNanos);
                 writeCount++;
             }
         }
@@ -64,11 +65,11 @@ final class WriteScheduler {
         return dueTimesNanos.isEmpty() ? Loop.NO_DEADLINE : dueTimesNanos.peekLong() + TIMER_SLACK_NANOS;
     }
 
-    private static int flushAll(ArrayDeque<Session> sessions, Consumer<Session> closeHandler) {
+    private static int flushAll(ArrayDeque<Session> sessions, long nowNanos, Consumer<Session> closeHandler) {
         int sessionCount = sessions.size();
         while (!sessions.isEmpty()) {
             Session session = sessions.remove();
-            session.flush();
+            session.flush(nowNanos);
             if (session.isClosed()) {
                 closeHandler.accept(session);
             }

@@ -61,6 +61,16 @@ class TradingTest extends VenueFixture {
     }
 
     @Test
+    void writesToABusyDealerLessOftenThanItIsFilled() {
+        int writeCount = dealer.writeCount;
+        buyUnits(trader, 1, 1000);
+        assertThat(dealer.reports).hasSize(1001);
+        assertThat(dealer.writeCount - writeCount)
+                .as("writes in 100 polls with fills")
+                .isLessThan(50);
+    }
+
+    @Test
     void runsARequestThatIsPipelinedBehindTheLogon() {
         FakeClient client = venue.openConnection("b1").logOn("trader-2", SECRET).subscribe(0, false);
         client.buy(1, 0, 5);
