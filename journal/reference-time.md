@@ -34,6 +34,10 @@ Each case was found by working through a fault schedule, and is now a test in `C
 - **Holdover cannot see a slew.** A time daemon slews the monotonic clock with the wall clock, so the held reference moves
   too. In holdover a node also compares its reference with those of the other nodes of its site.
 
+One mistake showed only on real machines. With one clock of site a set 2 s fast, `status` reported 7 ms of uncertainty on a
+70 ms link. The site's median had become "the previous reference" with the 1 ms uncertainty of its local samples, and that
+fed back into the result. A median is now never more certain than its typical sample.
+
 ## What remains
 
 A clock that drifts slowly moves its group's median until it passes a neighbour. In a one-site cluster at

@@ -40,8 +40,11 @@ final class ClockMedian {
         long timeNanos = missingCount == 0 || previous == null
                 ? low.timeNanos() + (high.timeNanos() - low.timeNanos()) / 2
                 : Math.clamp(previous.timeNanos(), low.timeNanos(), high.timeNanos());
-        return new TimeEstimate(
-                low.monotonicNanos(), timeNanos, Math.max(low.uncertaintyNanos(), high.uncertaintyNanos()));
+        // One precise sample must not vouch for the result, since it may itself be the previous reference time.
+        long medianUncertaintyNanos = selectBound(inliers, TimeEstimate::uncertaintyNanos, inliers.size() / 2);
+        long uncertaintyNanos =
+                Math.max(medianUncertaintyNanos, Math.max(low.uncertaintyNanos(), high.uncertaintyNanos()));
+        return new TimeEstimate(low.monotonicNanos(), timeNanos, uncertaintyNanos);
     }
 
     private List<TimeEstimate> removeOutliers(List<TimeEstimate> samples) {

@@ -185,6 +185,16 @@ class ClockMonitorTest {
                 .isBetween(500 * MILLISECOND_NANOS, 700 * MILLISECOND_NANOS);
     }
 
+    @Test
+    void lossOfALocalClockDoesNotReduceTheUncertainty() {
+        startCluster(SPREAD, EXACT, FAST);
+        cluster.getNode("a2").stopProcess();
+        cluster.advanceTime(ofSeconds(5));
+
+        assertThat(cluster.getNode("a1").guard.getStatus().uncertaintyNanos())
+                .isGreaterThanOrEqualTo(35 * MILLISECOND_NANOS);
+    }
+
     private void startCluster(long[]... offsetsMillisBySite) {
         cluster = new ClockCluster(offsetsMillisBySite);
         cluster.advanceTime(ofSeconds(1));
