@@ -17,6 +17,8 @@
     <enum name="PolicyKind" encodingType="uint8">
       <validValue name="STATIC" description="Equal shares that never move">0</validValue>
       <validValue name="NAIVE" description="Equal shares, and one request per short order">1</validValue>
+      <validValue name="BATCHED" description="Equal shares, and requests granted together every 100 ms">2</validValue>
+      <validValue name="FORECAST" description="Shares that follow each site's demand">3</validValue>
     </enum>
   </types>
 

@@ -60,8 +60,8 @@ final class EntryProcessor {
         this.state = state;
         this.listener = listener;
         log = new EventLog(state, listener);
-        Policies policies = new Policies(state);
         QuotaMover mover = new QuotaMover(state, log);
+        Policies policies = new Policies(state, mover);
         orderQueue = new OrderQueue(state, log, orders, policies, mover);
         lifecycle = new Lifecycle(state, log, orders, mover);
         intake = new RequestIntake(state, log, listener, policies, orders, orderQueue, lifecycle);

@@ -10,5 +10,5 @@ import dev.mulberry.engine.command.PolicyKind;
  * @param parkIdleMillis the interval over which a book's local demand is observed before its surplus is parked
  */
 public record PolicySettings(PolicyKind policy, int disabledFeatures, int parkPercent, int parkIdleMillis) {
-    public static final PolicySettings DEFAULT = new PolicySettings(PolicyKind.NAIVE, 0, 70, 2000);
+    public static final PolicySettings DEFAULT = new PolicySettings(PolicyKind.FORECAST, 0, 70, 2000);
 }

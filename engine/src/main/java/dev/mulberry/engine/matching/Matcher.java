@@ -22,16 +22,16 @@ public final class Matcher {
     private final Treaps trees;
     private final Escrow escrow;
     private final EventLog log;
-    private final IntConsumer fragmentHandler;
+    private final IntConsumer fillHandler;
 
-    /** Creates a matcher that passes to {@code fragmentHandler} each posting whose local share a fill made unusable. */
-    public Matcher(ShardState state, EventLog log, IntConsumer fragmentHandler) {
+    /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
+    public Matcher(ShardState state, EventLog log, IntConsumer fillHandler) {
         books = state.books();
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
         this.log = log;
-        this.fragmentHandler = fragmentHandler;
+        this.fillHandler = fillHandler;
     }
 
     /** Fills as much of {@code order} as possible, or nothing if that is less than its required quantity. */
@@ -84,9 +84,6 @@ public final class Matcher {
                 .set(EventField.POSTING_SITE, postings.getPostingSite(posting))
                 .set(EventField.PRICE, postings.getPrice(posting))
                 .set(EventField.QUANTITY, quantity));
-        long share = escrow.getSpendableShare(posting);
-        if (share > 0 && !escrow.isValidFillSize(posting, share)) {
-            fragmentHandler.accept(posting);
-        }
+        fillHandler.accept(posting);
     }
 }

@@ -10,6 +10,7 @@ import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
 
@@ -35,49 +36,76 @@ public final class Donor {
     private final WaitingOrders orders;
     private final Gatherer gatherer;
     private final QuotaMover mover;
+    private final Policies policies;
+    private final DeferredGrants deferredGrants;
+    private final DeferredGrants.Grant grant = new DeferredGrants.Grant();
     private final Table claims;
+
+    /** Saves reading a book's claim while the shard has none. */
+    private final Scalar lastClaimExpiryNanos;
+
     private final int localSite;
     private final Order order = new Order();
 
-    public Donor(ShardState state, WaitingOrders orders, Gatherer gatherer, QuotaMover mover) {
+    public Donor(ShardState state, WaitingOrders orders, Policies policies, Gatherer gatherer, QuotaMover mover) {
         this.state = state;
+        this.policies = policies;
+        deferredGrants = new DeferredGrants(state.store());
         trees = state.postings().getTrees();
         this.orders = orders;
         this.gatherer = gatherer;
         this.mover = mover;
         claims = state.store().createTable(CLAIM_LAYOUT.getWidth());
+        lastClaimExpiryNanos = state.store().createScalar();
         localSite = state.getLocalSite();
     }
 
-    /** Answers an imported QUOTA_REQUESTED event. One from an unreachable site is part of a backlog, and stale. */
+    /** Answers an imported QUOTA_REQUESTED event.  */
     public void serveRequest(int requester, Event request) {
-        int book = state.books().find(request.getInstrumentId(), request.getSide());
-        if (book == NO_ROW || !state.contacts().isReachable(requester)) {
+        grant.book = state.books().find(request.getInstrumentId(), request.getSide());
+        if (grant.book == NO_ROW) {
             return;
         }
-        long limitRank = Books.computeRank(request.getSide(), request.get(EventField.PRICE));
-        long timestamp = request.get(EventField.PRIORITY_TIMESTAMP);
+        grant.requester = requester;
+        grant.limitRank = Books.computeRank(request.getSide(), request.get(EventField.PRICE));
+        grant.timestamp = request.get(EventField.PRIORITY_TIMESTAMP);
+        grant.orderQuantity = request.get(EventField.QUANTITY);
+        grant.quantity = request.get(EventField.getQuantityField(localSite));
         long required = request.get(EventField.MIN_QUANTITY);
-        long quantity = request.get(EventField.getQuantityField(localSite));
         if (required > 1) {
-            quantity = Math.max(quantity, computeShortfall(book, limitRank, required));
-            rememberClaim(book, requester, timestamp, limitRank, required);
+            grant.quantity = Math.max(grant.quantity, computeShortfall(grant.book, grant.limitRank, required));
+            rememberClaim(grant.book, requester, grant.timestamp, grant.limitRank, required);
         }
-        grantQuota(book, limitRank, request.get(EventField.QUANTITY), requester, quantity, timestamp);
+        long dueNanos = computeGrantNanos();
+        if (dueNanos <= state.clock().getShardTimeNanos()) {
+            executeGrant();
+        } else if (grant.quantity > 0) {
+            deferredGrants.add(grant, dueNanos);
+        }
+    }
+
+    long getNextGrantNanos() {
+        return deferredGrants.getNextDueNanos();
+    }
+
+    void executeNextGrant() {
+        deferredGrants.removeNext(grant);
+        executeGrant();
     }
 
     /** Passes quota that has just arrived to the book's claim, if the claim cannot be met without it. */
     public void forwardToClaim(int book) {
-        if (hasClaim(book)) {
-            long limitRank = claims.get(book, CLAIM_LIMIT_RANK);
-            long required = claims.get(book, CLAIM_QUANTITY);
-            grantQuota(
-                    book,
-                    limitRank,
-                    required,
-                    (int) claims.get(book, CLAIM_SITE),
-                    computeShortfall(book, limitRank, required),
-                    claims.get(book, CLAIM_TIMESTAMP));
+        if (lastClaimExpiryNanos.get() <= state.clock().getShardTimeNanos() || !hasClaim(book)) {
+            return;
+        }
+        grant.book = book;
+        grant.requester = (int) claims.get(book, CLAIM_SITE);
+        grant.limitRank = claims.get(book, CLAIM_LIMIT_RANK);
+        grant.timestamp = claims.get(book, CLAIM_TIMESTAMP);
+        grant.orderQuantity = claims.get(book, CLAIM_QUANTITY);
+        grant.quantity = computeShortfall(book, grant.limitRank, grant.orderQuantity);
+        if (computeGrantNanos() <= state.clock().getShardTimeNanos()) {
+            executeGrant();
         }
     }
 
@@ -87,6 +115,7 @@ public final class Donor {
                     book,
                     CLAIM_EXPIRY_NANOS,
                     state.clock().getShardTimeNanos() + state.contacts().getMaxRoundTripNanos(localSite));
+            lastClaimExpiryNanos.set(claims.get(book, CLAIM_EXPIRY_NANOS));
             claims.set(book, CLAIM_SITE, requester);
             claims.set(book, CLAIM_TIMESTAMP, timestamp);
             claims.set(book, CLAIM_LIMIT_RANK, limitRank);
@@ -106,14 +135,26 @@ public final class Donor {
         return shortfall > 0 && shortfall <= trees.sumThrough(book, localSite, limitRank) ? shortfall : 0;
     }
 
-    private void grantQuota(
-            int book, long limitRank, long orderQuantity, int requester, long quantity, long timestamp) {
-        if (quantity > 0) {
-            long withheld = sumOlderOrders(book, requester, timestamp);
-            // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
-            boolean withholdsAll = withheld > 0 && state.books().hasMinimums(book);
-            long surplus = withholdsAll ? 0 : trees.sumThrough(book, localSite, limitRank) - withheld;
-            mover.moveBestQuota(book, limitRank, orderQuantity, requester, Math.min(quantity, surplus));
+    private long computeGrantNanos() {
+        return policies.getCurrent()
+                .computeGrantNanos(grant.book, grant.requester, state.clock().getShardTimeNanos());
+    }
+
+    private void executeGrant() {
+        if (grant.quantity == 0) {
+            return;
+        }
+        long surplus = trees.sumThrough(grant.book, localSite, grant.limitRank);
+        long withheld = surplus == 0 ? 0 : sumOlderOrders(grant.book, grant.requester, grant.timestamp);
+        // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
+        if (withheld < surplus && (withheld == 0 || !state.books().hasMinimums(grant.book))) {
+            mover.moveBestQuota(
+                    grant.book,
+                    grant.limitRank,
+                    grant.orderQuantity,
+                    grant.requester,
+                    Math.min(grant.quantity, surplus - withheld));
+            policies.getCurrent().onGrant(grant.book, grant.requester);
         }
     }
 

@@ -72,7 +72,9 @@ public final class Gatherer {
         }
         assignToSites(quantityAhead - tradable);
         Arrays.fill(plan, 0);
-        assignToSites(order.getRemaining() - Math.max(0, tradable - quantityAhead));
+        assignToSites(order.getRemaining()
+                + policies.getCurrent().computeRequestMargin(order.getBook())
+                - Math.max(0, tradable - quantityAhead));
         return true;
     }
 

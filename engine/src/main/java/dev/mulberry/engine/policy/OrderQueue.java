@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
@@ -13,6 +14,7 @@ import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
 
 /**
  * Takes each order from its first match to its end: it expires at once, queues while quota is gathered, or rests.
@@ -35,6 +37,8 @@ public final class OrderQueue {
     private final Gatherer gatherer;
     private final Donor donor;
     private final Parker parker;
+    private final Policies policies;
+    private final QuotaMover mover;
 
     private final Order waitingOrder = new Order();
 
@@ -43,14 +47,19 @@ public final class OrderQueue {
         postings = state.postings();
         this.log = log;
         this.orders = orders;
-        matcher = new Matcher(state, log, mover::returnFragment);
+        this.policies = policies;
+        this.mover = mover;
+        matcher = new Matcher(state, log, this::onLocalFill);
         gatherer = new Gatherer(state, log, policies, mover);
-        donor = new Donor(state, orders, gatherer, mover);
-        parker = new Parker(state, orders, mover);
+        donor = new Donor(state, orders, policies, gatherer, mover);
+        parker = new Parker(state, orders, policies.getForecast(), mover);
     }
 
     /** Runs a new, valid order. */
     public void submit(Order order, int quotaWaitMillis) {
+        if (state.settings().siteCount() > 1) {
+            policies.getForecast().recordOrder(order.getBook(), state.getLocalSite(), order.getRemaining());
+        }
         matchOrder(order);
         if (order.getRemaining() == 0) {
             return;
@@ -67,10 +76,18 @@ public final class OrderQueue {
         }
     }
 
-    /** Sees every imported event after the ledger has applied it. */
+    /** Sees every imported event after the ledger. Those of an unavailable site are a backlog, too old to act on. */
     public void onImportedEvent(int origin, Event event) {
-        if (event.getType() == EventType.QUOTA_REQUESTED && log.canAppend()) {
+        boolean isRequest = event.getType() == EventType.QUOTA_REQUESTED;
+        if ((!isRequest && !event.hasFlag(Event.FLAG_FIRST))
+                || !state.contacts().isAvailable(origin)
+                || !log.canAppend()) {
+            return;
+        }
+        if (isRequest) {
             donor.serveRequest(origin, event);
+        } else {
+            recordRemoteOrder(origin, event);
         }
     }
 
@@ -78,7 +95,8 @@ public final class OrderQueue {
     public long getNextDeadlineNanos() {
         return state.books().hasReplenishedBook()
                 ? 0
-                : Math.min(orders.getNextTimerNanos(), parker.getNextReviewNanos());
+                : Math.min(
+                        orders.getNextTimerNanos(), Math.min(donor.getNextGrantNanos(), parker.getNextReviewNanos()));
     }
 
     /** Does one bounded piece of the work that is due. */
@@ -87,8 +105,31 @@ public final class OrderQueue {
             reviewBook(state.books().takeReplenishedBook());
         } else if (orders.getNextTimerNanos() <= state.clock().getShardTimeNanos()) {
             fireTimer(orders.findNextTimer());
+        } else if (donor.getNextGrantNanos() <= state.clock().getShardTimeNanos()) {
+            donor.executeNextGrant();
         } else {
             parker.reviewNextBook();
+        }
+    }
+
+    private void recordRemoteOrder(int site, Event firstEvent) {
+        Side postingSide = Books.getOppositeSide(firstEvent.getSide());
+
+        boolean isFill = firstEvent.getType() == EventType.FILL;
+        // The ledger has just read a fill's posting, so that way to the book misses no cache.
+        int book = isFill
+                ? postings.getBook(postings.findFirst(
+                        firstEvent.getPostingAccountId(),
+                        firstEvent.get(EventField.POSTING_REQUEST_ID),
+                        firstEvent.getInstrumentId()))
+                : state.books().findOrCreate(firstEvent.getInstrumentId(), postingSide);
+        policies.getForecast()
+                .recordOrder(
+                        book,
+                        site,
+                        firstEvent.get(EventField.FILLED_QUANTITY) + firstEvent.get(EventField.REMAINING_QUANTITY));
+        if (orders.getCount() == 0 || !orders.hasOrderWithTimer(book)) {
+            policies.getCurrent().onRemoteOrder(book, site);
         }
     }
 
@@ -177,11 +218,13 @@ public final class OrderQueue {
     }
 
     private void matchOrder(Order order) {
-        long filledBefore = order.getFilled();
         matcher.match(order);
-        if (order.getFilled() > filledBefore) {
-            parker.recordFills(order.getBook(), order.getFilled() - filledBefore);
-        }
+        mover.flush();
+    }
+
+    private void onLocalFill(int posting) {
+        mover.returnFragment(posting);
+        parker.refillShare(posting);
     }
 
     private void logExpiry(Order order) {

@@ -1,129 +1,133 @@
 package dev.mulberry.engine.policy;
 
-import static dev.mulberry.engine.state.Table.NO_ROW;
-
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
 
 /**
  * Parks the quota that a book is unlikely to need, so that the peers can reclaim it if this site is cut off, and
- * releases it before the share runs out. The share keeps the best prices. journal/reserve.md gives the reasons.
+ * releases a posting's reserve before its share runs out.
+ *
+ * <p>The share keeps the forecast demand at the best prices, and an equal quantity of every other posting: dealers
+ * reprice often, so any posting may be the best one soon. journal/reserve.md has the trade-off.
  */
-public final class Parker {
-    /** A surplus below this fraction of the holding is not worth an event. */
-    private static final int MIN_SURPLUS_DIVISOR = 16;
-
+final class Parker {
     /** Reviews fall on a grid of this many points per interval, so that they share entries. */
-    private static final int GRID_POINTS_PER_INTERVAL = 16;
+    private static final int GRID_POINTS_PER_INTERVAL = 64;
 
-    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int MAX_POSTINGS_PER_REVIEW = 2 * Event.MAX_ITEM_COUNT;
 
-    /** The quantity filled here, halved at each review. */
-    private static final int DEMAND = LAYOUT.addLong();
+    /** The share covers the forecast demand of this many idle intervals. */
+    private static final double KEPT_INTERVAL_COUNT = 2;
 
-    /** 0 while the book is not in {@link #reviewQueue}. */
-    private static final int REVIEW_NANOS = LAYOUT.addLong();
+    /** A surplus below this fraction of the holding is not worth an event. */
+    private static final double MIN_SURPLUS_FRACTION = 0.125;
 
-    private static final int NEXT_RELEASE_NANOS = LAYOUT.addLong();
+    /** A posting's reserve is released when its share has fallen to this fraction of the usual one. */
+    private static final double REFILL_FRACTION = 0.5;
 
     private final ShardState state;
     private final Postings postings;
     private final Treaps trees;
+    private final Escrow escrow;
     private final WaitingOrders orders;
+    private final DemandForecast forecast;
     private final QuotaMover mover;
-    private final Table books;
-    private final RowQueue reviewQueue;
     private final int localSite;
 
-    public Parker(ShardState state, WaitingOrders orders, QuotaMover mover) {
-        this.orders = orders;
+    /** By book: when its review is due, or 0 while it is not in {@link #reviewQueue}. */
+    private final Table reviewNanos;
+
+    private final RowQueue reviewQueue;
+
+    Parker(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
+        escrow = state.escrow();
+        this.orders = orders;
+        this.forecast = forecast;
         this.mover = mover;
-        books = state.store().createTable(LAYOUT.getWidth());
-        reviewQueue = new RowQueue(state.store(), 1);
         localSite = state.getLocalSite();
+        reviewNanos = state.store().createTable(1);
+        reviewQueue = new RowQueue(state.store(), 1);
     }
 
-    /** Records local fills, and releases reserve when the share has fallen to half of its target. */
-    public void recordFills(int book, long quantity) {
-        if (state.settings().siteCount() == 1) {
-            return;
-        }
-        books.set(book, DEMAND, Math.min(books.get(book, DEMAND) + quantity, Long.MAX_VALUE / 2));
-        scheduleReview(book);
-        long tradable = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
-        long target = computeTargetShare(book);
-        long nowNanos = state.clock().getShardTimeNanos();
-        if (tradable < target - target / 2 && nowNanos >= books.get(book, NEXT_RELEASE_NANOS)) {
-            books.set(book, NEXT_RELEASE_NANOS, nowNanos + state.contacts().getMaxRoundTripNanos(localSite));
-            mover.moveBestQuota(book, Long.MAX_VALUE, Long.MAX_VALUE, localSite, target - tradable);
+    /** Proposes to release a posting's reserve if a fill left its share low. The caller flushes. */
+    void refillShare(int posting) {
+        long reserve = escrow.getReleasableReserve(posting);
+        long share = escrow.getSpendableShare(posting);
+        if (reserve > 0
+                && !escrow.hasUndecidedMove(posting)
+                && share <= (share + reserve) * getKeptFraction() * REFILL_FRACTION) {
+            mover.release(posting, localSite, reserve);
         }
     }
 
     /** Has the book reviewed after one idle interval. */
-    public void scheduleReview(int book) {
+    void scheduleReview(int book) {
         if (state.settings().siteCount() > 1
-                && books.get(book, REVIEW_NANOS) == 0
-                && state.controls().getParkPercent() > 0) {
-            long intervalNanos = state.controls().getParkIdleMillis() * ShardClock.NANOS_PER_MILLI;
-            long gridNanos = intervalNanos / GRID_POINTS_PER_INTERVAL;
-            books.set(
+                && state.controls().getParkPercent() > 0
+                && reviewNanos.get(book, 0) == 0) {
+            long gridNanos = getIntervalNanos() / GRID_POINTS_PER_INTERVAL;
+            reviewNanos.set(
                     book,
-                    REVIEW_NANOS,
-                    Math.ceilDiv(state.clock().getShardTimeNanos() + intervalNanos, gridNanos) * gridNanos);
+                    0,
+                    Math.ceilDiv(state.clock().getShardTimeNanos() + getIntervalNanos(), gridNanos) * gridNanos);
             reviewQueue.append(book);
         }
     }
 
-    public long getNextReviewNanos() {
+    long getNextReviewNanos() {
         return reviewQueue.isEmpty()
                 ? Long.MAX_VALUE
-                : books.get(reviewQueue.getInt(reviewQueue.getHead(), 0), REVIEW_NANOS);
+                : reviewNanos.get(reviewQueue.getInt(reviewQueue.getHead(), 0), 0);
     }
 
-    /** Reviews the book that is due first. */
-    public void reviewNextBook() {
+    /** Reviews the book that is due first. It is reviewed again while falling demand could free enough to park. */
+    void reviewNextBook() {
         int book = (int) reviewQueue.removeHead();
-        books.set(book, REVIEW_NANOS, 0);
-        long target = computeTargetShare(book);
-        long surplus = trees.getTotal(book, Postings.WEIGHT_TRADABLE) - target;
-        boolean incomplete = surplus > trees.getTotal(book, localSite) / MIN_SURPLUS_DIVISOR
-                && mover.isReserveUsable()
-                && !orders.hasOrderWithTimer(book)
-                && !parkSurplus(book, target);
-        books.set(book, DEMAND, books.get(book, DEMAND) / 2);
-        if (incomplete || books.get(book, DEMAND) > 0) {
+        reviewNanos.set(book, 0, 0);
+        long holding = trees.getTotal(book, localSite);
+        long minSurplus = (long) (holding * MIN_SURPLUS_FRACTION);
+        long idleShare = (long) (holding * getKeptFraction());
+        long demand = forecast.forecastQuantity(book, localSite, (long) (KEPT_INTERVAL_COUNT * getIntervalNanos()));
+        long tradable = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
+        if (tradable - idleShare <= minSurplus || !mover.isReserveUsable()) {
+            return;
+        }
+        if (tradable - demand <= minSurplus || orders.hasOrderWithTimer(book) || parkSurplus(book, demand, idleShare)) {
             scheduleReview(book);
         }
     }
 
-    private long computeTargetShare(int book) {
-        long holding = trees.getTotal(book, localSite);
-        long parked = (long) (holding * (state.controls().getParkPercent() / 100.0));
-        return Math.min(holding, Math.max(holding - parked, books.get(book, DEMAND)));
-    }
-
-    /** Parks what lies beyond the best {@code target}, and returns false if one step could not cover it all. */
-    private boolean parkSurplus(int book, long target) {
-        int posting = trees.findByPrefixSum(book, Postings.WEIGHT_TRADABLE, target);
-        long kept = target - trees.sumBefore(posting, Postings.WEIGHT_TRADABLE);
-        for (int count = 0; posting != NO_ROW && count < 2 * Event.MAX_ITEM_COUNT; count++) {
-            if (kept == 0 || kept >= postings.getMinQuantity(posting)) {
-                mover.park(posting, state.escrow().getSpendableShare(posting) - kept);
-            }
-            kept = 0;
-            posting = trees.findNextWeighted(posting, Postings.WEIGHT_TRADABLE);
+    /** Parks from the worst price up to the best {@code demand}, and returns whether it parked anything. */
+    private boolean parkSurplus(int book, long demand, long idleShare) {
+        long keptPerPosting = Math.max(0, idleShare - demand) / trees.getTotal(book, Postings.WEIGHT_OFFERED);
+        long unvisited = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
+        long parked = 0;
+        for (int count = 0; unvisited > demand && count < MAX_POSTINGS_PER_REVIEW; count++) {
+            int posting = trees.findByPrefixSum(book, Postings.WEIGHT_TRADABLE, unvisited - 1);
+            unvisited = trees.sumBefore(posting, Postings.WEIGHT_TRADABLE);
+            long kept = keptPerPosting + Math.max(0, demand - unvisited);
+            parked += mover.park(
+                    posting, escrow.getSpendableShare(posting) - (kept < postings.getMinQuantity(posting) ? 0 : kept));
         }
         mover.flush();
-        return posting == NO_ROW;
+        return parked > 0;
+    }
+
+    private double getKeptFraction() {
+        return 1 - state.controls().getParkPercent() / 100.0;
+    }
+
+    private long getIntervalNanos() {
+        return state.controls().getParkIdleMillis() * ShardClock.NANOS_PER_MILLI;
     }
 }

@@ -2,7 +2,6 @@ package dev.mulberry.engine.policy;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.ledger.ShardState;
@@ -10,16 +9,27 @@ import dev.mulberry.engine.site.Sites;
 
 /** Holds every policy, so that an operator can switch between them, and turns split weights into valid shares. */
 public final class Policies {
-    private final QuotaPolicy staticPolicy = new EqualSplitPolicy(false);
-    private final QuotaPolicy naivePolicy = new EqualSplitPolicy(true);
+    private final DemandForecast forecast;
+    private final ForecastPolicy forecastPolicy;
     private final ShardState state;
 
-    public Policies(ShardState state) {
+    public Policies(ShardState state, QuotaMover mover) {
         this.state = state;
+        forecast = new DemandForecast(state);
+        forecastPolicy = new ForecastPolicy(state, forecast, mover);
     }
 
-    public QuotaPolicy getCurrent() {
-        return state.controls().getPolicyKind() == PolicyKind.STATIC ? staticPolicy : naivePolicy;
+    QuotaPolicy getCurrent() {
+        return switch (state.controls().getPolicyKind()) {
+            case STATIC -> BaselinePolicy.STATIC;
+            case NAIVE -> BaselinePolicy.NAIVE;
+            case BATCHED -> BaselinePolicy.BATCHED;
+            default -> forecastPolicy;
+        };
+    }
+
+    DemandForecast getForecast() {
+        return forecast;
     }
 
     /**

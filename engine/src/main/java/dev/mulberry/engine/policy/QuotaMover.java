@@ -18,7 +18,7 @@ import dev.mulberry.engine.state.Treaps;
  * and a proposal with an invalid recipient moves nothing.
  *
  * <p>Proposals of one kind for one instrument and recipient share an event until {@link #flush}, which the caller must
- * invoke before anything else changes the ledger.
+ * invoke before anything else changes those postings.
  */
 public final class QuotaMover {
     private final ShardState state;
@@ -68,6 +68,12 @@ public final class QuotaMover {
         return allowed ? reserveBatch.add(EventType.RELEASE, posting, recipient, quantity) : 0;
     }
 
+    /** Moves quota to a site's share and returns the quantity. Reserve goes first, so that this site can still fill. */
+    long give(int posting, int recipient, long quantity) {
+        long released = release(posting, recipient, quantity);
+        return released + transfer(posting, recipient, quantity - released);
+    }
+
     /**
      * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
      * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
@@ -84,8 +90,7 @@ public final class QuotaMover {
             long moved = 0;
             if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
                 long proposed = postings.getMinQuantity(posting) > 0 ? Long.MAX_VALUE : missing;
-                moved = transfer(posting, recipient, proposed);
-                moved += release(posting, recipient, proposed - moved);
+                moved = give(posting, recipient, proposed);
             }
             missing -= moved;
             skippedCount += moved == 0 ? 1 : 0;
@@ -94,13 +99,11 @@ public final class QuotaMover {
         flush();
     }
 
-    /** Sends a share that is below the posting's minimum to its home, where such fragments add up. */
-    public void returnFragment(int posting) {
-        escrow.applyTransitions(posting);
-        int home = postings.getHome(posting);
-        if (state.contacts().isReachable(home)) {
-            transfer(posting, home, Long.MAX_VALUE);
-            flush();
+    /** Proposes to send a share that is below the posting's minimum to its home, where such fragments add up. */
+    void returnFragment(int posting) {
+        long share = escrow.getSpendableShare(posting);
+        if (!escrow.isValidFillSize(posting, share) && state.contacts().isReachable(postings.getHome(posting))) {
+            transfer(posting, postings.getHome(posting), share);
         }
     }
 

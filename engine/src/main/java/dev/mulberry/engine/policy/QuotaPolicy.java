@@ -1,10 +1,30 @@
 package dev.mulberry.engine.policy;
 
-/** The choices in which the quota policies differ. */
+/** The choices in which the quota policies differ. The defaults are those of the naive policy. */
 public interface QuotaPolicy {
     /** Returns the relative part of a new posting that {@code site} should get. */
-    double getSplitWeight(int book, int site);
+    default double getSplitWeight(int book, int site) {
+        return 1;
+    }
 
     /** Returns how much of {@code holding}, which a peer has within an order's limit, is worth waiting for. */
-    long estimateObtainable(int book, int site, long holding);
+    default long estimateObtainable(int book, int site, long holding) {
+        return holding;
+    }
+
+    /** Returns how much to request beyond an order's shortfall. */
+    default long computeRequestMargin(int book) {
+        return 0;
+    }
+
+    /** Returns the shard time, not before {@code nowNanos}, at which this site may next grant quota of a book. */
+    default long computeGrantNanos(int book, int recipient, long nowNanos) {
+        return nowNanos;
+    }
+
+    /** Reports that this site granted quota of a book. */
+    default void onGrant(int book, int recipient) {}
+
+    /** Reports a peer's order, after the ledger has applied its first event. */
+    default void onRemoteOrder(int book, int site) {}
 }

@@ -36,11 +36,16 @@ public final class Contacts {
         return sites.get(site, UNREACHABLE) == 0;
     }
 
-    /** Returns the set of active, reachable sites, this one included: those that quota may be exchanged with. */
+    /** Returns whether quota may be exchanged with the site. */
+    public boolean isAvailable(int site) {
+        return membership.isActive(site) && isReachable(site);
+    }
+
+    /** Returns the set of available sites, this one included. */
     public int getAvailableSites() {
         int availableSites = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (membership.isActive(site) && isReachable(site)) {
+            if (isAvailable(site)) {
                 availableSites |= Sites.toSet(site);
             }
         }

@@ -112,6 +112,9 @@ public final class Treaps {
 
     /** Returns the sum of a weight over the rows whose major key is at most {@code maxMajorKey}. */
     public long sumThrough(int tree, int weight, long maxMajorKey) {
+        if (maxMajorKey == Long.MAX_VALUE) {
+            return getTotal(tree, weight);
+        }
         long sum = 0;
         int node = getRoot(tree);
         while (getSum(node, weight) > 0) {

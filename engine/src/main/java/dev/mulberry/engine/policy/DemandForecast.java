@@ -1,0 +1,85 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Table;
+
+/**
+ * Each site's recent demand for each book, from the orders in the three origin logs.
+ *
+ * <p>The averages decay by time or by order count, whichever is slower. A hot book thus follows demand that moves within
+ * a round trip or two, and a quiet one averages enough orders to be more than noise. Sites are compared by order counts,
+ * because a single large order says little about the next. Java's floating point is deterministic, and these values only
+ * steer proposals.
+ */
+final class DemandForecast {
+    private static final float WINDOW_NANOS = 100e6f;
+    private static final float WINDOW_ORDER_COUNT = 64;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int LAST_ORDER_NANOS = LAYOUT.addLong();
+    private static final int ELAPSED_NANOS = LAYOUT.addInt();
+    private static final int QUANTITY = LAYOUT.addInt();
+    private static final int[] ORDER_COUNTS = {LAYOUT.addInt(), LAYOUT.addInt(), LAYOUT.addInt()};
+
+    private final Table books;
+    private final ShardClock clock;
+
+    DemandForecast(ShardState state) {
+        books = state.store().createTable(LAYOUT.getWidth());
+        clock = state.clock();
+    }
+
+    void recordOrder(int book, int site, long quantity) {
+        float gapNanos = getNanosSinceLastOrder(book);
+        float decay = Math.max(1 - 1f / WINDOW_ORDER_COUNT, 1 - gapNanos / WINDOW_NANOS);
+        books.set(book, LAST_ORDER_NANOS, clock.getShardTimeNanos());
+        updateAverage(book, ELAPSED_NANOS, decay, gapNanos);
+        updateAverage(book, QUANTITY, decay, (float) quantity);
+        for (int counted = 0; counted < MAX_SITE_COUNT; counted++) {
+            updateAverage(book, ORDER_COUNTS[counted], decay, counted == site ? 1 : 0);
+        }
+        // Only a burst gathers so many orders. Without this, the gaps of a quiet past would hide it for a long time.
+        if (getOrderCount(book) > 2 * WINDOW_ORDER_COUNT && getValue(book, ELAPSED_NANOS) > WINDOW_NANOS) {
+            updateAverage(book, ELAPSED_NANOS, 0, WINDOW_NANOS);
+        }
+    }
+
+    double getOrderCount(int book, int site) {
+        return getValue(book, ORDER_COUNTS[site]);
+    }
+
+    /** Returns the mean quantity of the book's orders, or 0 if it has had none. */
+    double getMeanOrderQuantity(int book) {
+        return getValue(book, QUANTITY) / Math.max(1, getOrderCount(book));
+    }
+
+    /** Returns the quantity that the orders at {@code site} are expected to ask for within {@code durationNanos}. */
+    long forecastQuantity(int book, int site, long durationNanos) {
+        double elapsedNanos = Math.max(WINDOW_NANOS, getValue(book, ELAPSED_NANOS) + getNanosSinceLastOrder(book));
+        // A fraction of an order is no order: it would deny a block that needs all of a quiet book.
+        double quantity =
+                Math.floor(getOrderCount(book, site) * durationNanos / elapsedNanos) * getMeanOrderQuantity(book);
+        return (long) Math.min(quantity, EngineSettings.MAX_QUANTITY);
+    }
+
+    private double getOrderCount(int book) {
+        return getOrderCount(book, 0) + getOrderCount(book, 1) + getOrderCount(book, 2);
+    }
+
+    private float getNanosSinceLastOrder(int book) {
+        return (float) (clock.getShardTimeNanos() - books.get(book, LAST_ORDER_NANOS));
+    }
+
+    private float getValue(int book, int column) {
+        return Float.intBitsToFloat(books.getInt(book, column));
+    }
+
+    private void updateAverage(int book, int column, float decay, float addend) {
+        books.setInt(book, column, Float.floatToIntBits(getValue(book, column) * decay + addend));
+    }
+}

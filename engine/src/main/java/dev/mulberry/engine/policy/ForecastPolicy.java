@@ -1,0 +1,149 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.engine.state.Treaps;
+
+/**
+ * Keeps each site's part of a book in proportion to its demand, so that all sites run out together and almost no order
+ * has to wait. Thresholds are multiples of the measured order size and round trip. journal/rebalancing.md has the gain
+ * of each {@link ForecastFeature} and the search for the constants.
+ */
+final class ForecastPolicy implements QuotaPolicy {
+    /** Added to each site's order count, so that a book with few orders is split almost equally. */
+    private static final double PRIOR_ORDER_COUNT = 20;
+
+    /** A peer's holding is one delay old, and a request takes another; the rest allows for bursts. */
+    private static final double DISCOUNT_ROUND_TRIPS = 2;
+
+    /** A site is short when it holds less than this fraction of its part. */
+    private static final double SHORTAGE_FRACTION = 0.5;
+
+    /** The smallest push, in mean orders. */
+    private static final double MIN_PUSH_ORDER_COUNT = 4;
+
+    private final ShardState state;
+    private final Postings postings;
+    private final Treaps trees;
+    private final Escrow escrow;
+    private final DemandForecast forecast;
+    private final QuotaMover mover;
+    private final int localSite;
+
+    /** By book and recipient: the shard time before which no transfer may follow the last one. */
+    private final Table nextTransferNanos;
+
+    ForecastPolicy(ShardState state, DemandForecast forecast, QuotaMover mover) {
+        this.state = state;
+        postings = state.postings();
+        trees = postings.getTrees();
+        escrow = state.escrow();
+        this.forecast = forecast;
+        this.mover = mover;
+        localSite = state.getLocalSite();
+        nextTransferNanos = state.store().createTable(MAX_SITE_COUNT);
+    }
+
+    @Override
+    public double getSplitWeight(int book, int site) {
+        return isEnabled(ForecastFeature.SPLIT) ? getDemandWeight(book, site) : 1;
+    }
+
+    @Override
+    public long estimateObtainable(int book, int site, long holding) {
+        if (!isEnabled(ForecastFeature.GATHERING)) {
+            return 0;
+        }
+        long horizonNanos = (long) (DISCOUNT_ROUND_TRIPS * state.contacts().getRoundTripNanos(site));
+        return isEnabled(ForecastFeature.DISCOUNT)
+                ? holding - forecast.forecastQuantity(book, site, horizonNanos)
+                : holding;
+    }
+
+    @Override
+    public long computeRequestMargin(int book) {
+        long roundTripNanos = state.contacts().getMaxRoundTripNanos(localSite);
+        return isEnabled(ForecastFeature.MARGIN) ? forecast.forecastQuantity(book, localSite, roundTripNanos) : 0;
+    }
+
+    @Override
+    public long computeGrantNanos(int book, int recipient, long nowNanos) {
+        return Math.max(nowNanos, nextTransferNanos.get(book, recipient));
+    }
+
+    /** The limit is per slot of a grid, so that deferred grants fall due in the order of their deferral. */
+    @Override
+    public void onGrant(int book, int recipient) {
+        if (isEnabled(ForecastFeature.RATE_LIMIT)) {
+            long slotNanos = Math.ceilDiv(state.contacts().getMaxRoundTripNanos(localSite), 2);
+            nextTransferNanos.set(book, recipient, (state.clock().getShardTimeNanos() / slotNanos + 1) * slotNanos);
+        }
+    }
+
+    /**
+     * Pushes quota if the recipient holds much less than its part of the book. Only the peer with the
+     * larger surplus sends. Holdings include quota in flight, so a shortage is answered once.
+     */
+    @Override
+    public void onRemoteOrder(int book, int recipient) {
+        double minQuantity = MIN_PUSH_ORDER_COUNT * forecast.getMeanOrderQuantity(book);
+        long localHolding = trees.getTotal(book, localSite);
+        if (localHolding <= minQuantity || !isEnabled(ForecastFeature.PUSH)) {
+            return;
+        }
+        int thirdSite = Sites.getThirdSite(localSite, recipient);
+        boolean hasThirdSite = state.contacts().isAvailable(thirdSite);
+        long recipientHolding = trees.getTotal(book, recipient);
+        long thirdHolding = hasThirdSite ? trees.getTotal(book, thirdSite) : 0;
+        double localWeight = getDemandWeight(book, localSite);
+        double recipientWeight = getDemandWeight(book, recipient);
+        double thirdWeight = hasThirdSite ? getDemandWeight(book, thirdSite) : 0;
+        double quotaPerWeight =
+                (localHolding + recipientHolding + thirdHolding) / (localWeight + recipientWeight + thirdWeight);
+        if (recipientHolding >= SHORTAGE_FRACTION * recipientWeight * quotaPerWeight
+                || localHolding - localWeight * quotaPerWeight < thirdHolding - thirdWeight * quotaPerWeight) {
+            return;
+        }
+        double recipientFraction = recipientWeight / (recipientWeight + localWeight);
+        long quantity = (long) ((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (quantity < minQuantity || computeGrantNanos(book, recipient, nowNanos) > nowNanos) {
+            return;
+        }
+        pushQuota(book, recipient, recipientFraction, quantity);
+    }
+
+    /** Divides each posting between the two sites, best price first, so that both keep a part of every price level. */
+    private void pushQuota(int book, int recipient, double recipientFraction, long quantity) {
+        long missing = quantity;
+        int posting = trees.findFirstWeighted(book, localSite);
+        for (int count = 0; posting != NO_ROW && missing > 0 && count < Event.MAX_ITEM_COUNT; count++) {
+            long localHolding = escrow.getHolding(posting, localSite);
+            long recipientHolding = escrow.getHolding(posting, recipient);
+            long proposed = Math.round((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
+            long minQuantity = postings.getMinQuantity(posting);
+            if (proposed > 0 && recipientHolding + proposed >= minQuantity) {
+                missing -=
+                        mover.give(posting, recipient, localHolding - proposed < minQuantity ? localHolding : proposed);
+            }
+            posting = trees.findNextWeighted(posting, localSite);
+        }
+        mover.flush();
+        onGrant(book, recipient);
+    }
+
+    private double getDemandWeight(int book, int site) {
+        return PRIOR_ORDER_COUNT + forecast.getOrderCount(book, site);
+    }
+
+    private boolean isEnabled(ForecastFeature feature) {
+        return (state.controls().getDisabledFeatures() & feature.getBit()) == 0;
+    }
+}
