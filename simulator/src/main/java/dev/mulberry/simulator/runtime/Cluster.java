@@ -96,6 +96,22 @@ public final class Cluster {
         return counts;
     }
 
+    /** Writes the state of every replica and site link to the trace. */
+    public void traceStatuses() {
+        for (SimulatedNode node : nodesById.values()) {
+            if (node.isRunning()) {
+                node.getNode()
+                        .getReplicaStatuses()
+                        .getStatuses()
+                        .forEach(status -> recorder.recordOccurrence("status", node, status));
+                node.getNode()
+                        .getSiteLinks()
+                        .getStatuses()
+                        .forEach(status -> recorder.recordOccurrence("status", node, status));
+            }
+        }
+    }
+
     ShardService createObserver(Shard shard) {
         return observerFactory.apply(shard);
     }

@@ -42,7 +42,7 @@ public record SeedRun(
             runRounds(simulation.startCluster());
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
-            recorder.recordOccurrence("simulator.failures", failure);
+            simulation.getCluster().traceStatuses();
             return new SeedRun(seed, simulation.getCluster().getCoverage(), failure);
         }
     }
