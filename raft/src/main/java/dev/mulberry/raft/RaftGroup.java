@@ -128,6 +128,12 @@ public final class RaftGroup {
         state.applyPaused = applyPaused;
     }
 
+    /** Applies about {@code maxBytes} of committed entries, even while paused, and returns whether more remain. */
+    public boolean applyEntries(int maxBytes) {
+        state.log.applyBatch(state.host, maxBytes);
+        return getAppliedIndex() < getCommitIndex();
+    }
+
     /** Starts a handover. Returns false unless this is the serving leader and the target a voter that is fit to lead. */
     public boolean transferLeadership(int targetId) {
         return state.getRole() instanceof Leader leader && leader.transferLeadership(targetId);

@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
     static final long TRANSFER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A follower with more than this left to apply no longer waits for the {@link DeferredApplier}. */
+    private static final int MAX_DEFERRED_BYTES = 512 * 1024;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     private final ReplicaHost host;
@@ -50,13 +53,16 @@ public final class Replica {
     private final NodeContext node;
     private final Transport transport;
     private final int address;
+    private final int maxDeferredBytes;
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
     private final TransferServer transferServer;
     private final RaftGroup raftGroup;
     private @Nullable SnapshotFetcher fetcher;
+    private boolean snapshotDamaged;
     private boolean leader;
+    private boolean applyDeferred;
     private boolean raftServing;
     private boolean fitToLead = true;
     private boolean pollingStateMachine;
@@ -71,6 +77,7 @@ public final class Replica {
         this.node = host.getNodeContext();
         this.transport = loop.getTransport();
         this.address = getAddressOn(node.getNodeId());
+        this.maxDeferredBytes = node.getSettings().scaleSize(MAX_DEFERRED_BYTES, 1);
         this.stateMachine = stateMachine;
         this.snapshotFile =
                 new SnapshotFile(group, host.getStorage().getSnapshots(), loop.getSnapshotExecutor(), stateMachine);
@@ -182,6 +189,11 @@ public final class Replica {
     }
 
     long poll(long nowNanos) {
+        int leaderId = raftGroup.getLeaderId();
+        applyDeferred = leaderId != RaftGroup.NO_NODE
+                && leaderId != Address.getNodeId(address)
+                && raftGroup.getUnappliedBytes() < maxDeferredBytes;
+        raftGroup.setApplyPaused(applyDeferred);
         long raftDeadlineNanos = raftGroup.poll(nowNanos);
         long deadlineNanos = history.poll(nowNanos);
         if (fetcher != null) {
@@ -205,7 +217,20 @@ public final class Replica {
         return Math.min(deadlineNanos, raftDeadlineNanos);
     }
 
-    void setNodeHealthy(boolean nodeHealthy) {
+    /** Applies a follower's committed entries, and returns how much of {@code budgetBytes} that used. */
+    int applyDeferredEntries(int budgetBytes) {
+        long previousAppliedBytes = appliedBytes;
+        return applyDeferred && raftGroup.applyEntries(budgetBytes)
+                ? budgetBytes
+                : (int) (appliedBytes - previousAppliedBytes);
+    }
+
+    void runMaintenance(boolean nodeHealthy) {
+        if (snapshotDamaged && raftGroup.getAppliedIndex() > 0) {
+            // The damaged file would make every later start count as a lost disk.
+            snapshotDamaged = false;
+            host.getCheckpointer().requestCheckpoint(this);
+        }
         boolean fit = nodeHealthy && history.isComplete() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
             fitToLead = fit;
@@ -287,6 +312,7 @@ public final class Replica {
         } catch (CorruptDataException error) {
             LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());
             incrementCounter("snapshots_damaged");
+            snapshotDamaged = true;
             return null;
         }
     }

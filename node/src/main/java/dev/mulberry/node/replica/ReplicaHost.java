@@ -46,6 +46,7 @@ public final class ReplicaHost implements Loop {
 
     private final boolean[] awaitsDurability = new boolean[Topology.CONTROL_GROUP + 1];
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
+    private final DeferredApplier deferredApplier;
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
     private long durablePosition;
@@ -58,6 +59,7 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
+        this.deferredApplier = new DeferredApplier(replicas, loop.getTransport());
         storage.registerHost(this);
     }
 
@@ -110,7 +112,7 @@ public final class ReplicaHost implements Loop {
             deadlineNanos = Math.min(deadlineNanos, deadlinesNanos[index]);
         }
         getAppender().flush();
-        return deadlineNanos;
+        return Math.min(deadlineNanos, deferredApplier.poll(nowNanos));
     }
 
     void attachLog(WriteAheadLog log) {
@@ -188,7 +190,7 @@ public final class ReplicaHost implements Loop {
     }
 
     private void runMaintenance(long nowNanos) {
-        nextMaintenanceNanos = (nowNanos / MAINTENANCE_INTERVAL_NANOS + 1) * MAINTENANCE_INTERVAL_NANOS;
+        nextMaintenanceNanos = Loop.computeNextTick(nowNanos, MAINTENANCE_INTERVAL_NANOS);
         boolean nodeHealthy = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS
                 && !node.isDraining()
                 && !node.isWarmingUp()
@@ -196,7 +198,7 @@ public final class ReplicaHost implements Loop {
                 && node.getClockGuard().mayStamp();
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
         for (int index = 0; index < replicas.size(); index++) {
-            replicas.get(index).setNodeHealthy(nodeHealthy);
+            replicas.get(index).runMaintenance(nodeHealthy);
             if (index % STATUS_TICK_COUNT == statusPhase) {
                 replicas.get(index).publishStatus();
             }

@@ -12,6 +12,11 @@ public interface Loop {
     /** The deadline of a component that has no timer running. */
     long NO_DEADLINE = Long.MAX_VALUE;
 
+    /** Returns the next multiple of {@code intervalNanos}. Timers on such a grid share wake-ups and socket writes. */
+    static long computeNextTick(long nowNanos, long intervalNanos) {
+        return (nowNanos / intervalNanos + 1) * intervalNanos;
+    }
+
     /** Handles one message between two {@link Address}es. {@code buffer} is valid only during the call. */
     void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length);
 

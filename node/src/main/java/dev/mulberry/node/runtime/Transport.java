@@ -12,4 +12,7 @@ public interface Transport {
      * @return false if the message was dropped because the destination is unreachable or its queue is full
      */
     boolean send(int source, int destination, DirectBuffer buffer, int offset, int length);
+
+    /** Sends the queued messages before the poll ends, so that they do not wait for work of lower priority. */
+    default void flush() {}
 }

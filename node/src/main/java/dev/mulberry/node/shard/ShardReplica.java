@@ -21,6 +21,7 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,6 +29,8 @@ import org.agrona.DirectBuffer;
 
 /** One shard on this node. Committed entries go to the engine; its events go to the history and then to the services. */
 final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListener {
+    private static final long LEADER_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final int shardId;
     private final NodeContext node;
     private final LoopContext loop;
@@ -37,7 +40,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final EntryProposer proposer;
     private final ShardService[] services;
     private ShardEngine engine;
-    private long serviceDeadlineNanos;
+    private long nextPollNanos;
 
     ShardReplica(
             int shardId,
@@ -78,21 +81,27 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         engine.apply(entry, offset, length);
         if (isLeader()) {
             proposer.onEntryApplied(length);
+            nextPollNanos = 0;
         }
     }
 
     @Override
     public long poll(long nowNanos) {
-        if (isLeader() || nowNanos >= serviceDeadlineNanos) {
-            serviceDeadlineNanos = Loop.NO_DEADLINE;
-            for (ShardService service : services) {
-                long deadlineNanos = service.poll(nowNanos);
-                serviceDeadlineNanos = Math.min(serviceDeadlineNanos, deadlineNanos);
-            }
+        if (nowNanos < nextPollNanos) {
+            return nextPollNanos;
         }
-        return isLeader()
-                ? Math.min(serviceDeadlineNanos, proposer.flush(engine.getNextDeadlineNanos(), nowNanos))
-                : serviceDeadlineNanos;
+        nextPollNanos = Loop.NO_DEADLINE;
+        long deadlineNanos = Loop.NO_DEADLINE;
+        for (ShardService service : services) {
+            deadlineNanos = Math.min(deadlineNanos, service.poll(nowNanos));
+        }
+        if (isLeader()) {
+            deadlineNanos = Math.min(deadlineNanos, proposer.flush(engine.getNextDeadlineNanos(), nowNanos));
+            deadlineNanos = Math.min(deadlineNanos, Loop.computeNextTick(nowNanos, LEADER_POLL_INTERVAL_NANOS));
+        }
+        // A service may have requested another poll.
+        nextPollNanos = Math.min(nextPollNanos, deadlineNanos);
+        return nextPollNanos;
     }
 
     @Override
@@ -261,7 +270,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void requestPoll() {
-        serviceDeadlineNanos = 0;
+        nextPollNanos = 0;
         replica.requestPoll();
     }
 

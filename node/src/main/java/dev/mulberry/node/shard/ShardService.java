@@ -22,9 +22,9 @@ public interface ShardService extends EngineListener {
     default void onPeerDisconnected(int nodeId) {}
 
     /**
-     * Does pending work and returns the next monotonic deadline. On a leader it is called after each batch of messages
-     * or applied entries. On a follower it is called only after a service message, a disconnection, a leadership change
-     * or {@link Shard#requestPoll}. On both it is called by the deadline.
+     * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a service
+     * message, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called after
+     * applied entries, and at least every 50 ms.
      */
     long poll(long nowNanos);
 }
