@@ -11,10 +11,19 @@ import dev.mulberry.testbed.schedule.FaultSchedule;
 import dev.mulberry.testbed.schedule.FaultSchedule.TimedFault;
 import dev.mulberry.testbed.venue.RunClock;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A cluster that the benchmark started on this machine, with its fault schedule. */
 record LocalTarget(LocalCluster cluster, LocalClusterOptions options, FaultSchedule faults, Consumer<String> console)
@@ -32,15 +41,23 @@ record LocalTarget(LocalCluster cluster, LocalClusterOptions options, FaultSched
 
     @Override
     public List<AppliedFault> applyFaults(RunClock clock, long endMillis) throws InterruptedException {
+        // Copying or wiping one node's disk must not delay the faults of other nodes, or of the links.
+        Collection<List<TimedFault>> sequences = faults.faults().stream()
+                .collect(Collectors.groupingBy(timed -> timed.fault().kind().isLinkFault()
+                        ? "links"
+                        : timed.fault().target()))
+                .values();
+        List<Callable<List<AppliedFault>>> tasks = new ArrayList<>();
+        sequences.forEach(sequence -> tasks.add(() -> applySequence(sequence, clock)));
         List<AppliedFault> appliedFaults = new ArrayList<>();
-        for (TimedFault timedFault : faults.faults()) {
-            Fault fault = timedFault.fault();
-            clock.sleepUntilMillis(timedFault.timeMillis());
-            appliedFaults.add(
-                    new AppliedFault(clock.getElapsedMillis(), fault.kind().getLabel(), fault.target(), fault.value()));
-            cluster.applyFault(fault);
-            console.accept("Fault: " + fault);
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<List<AppliedFault>> result : executor.invokeAll(tasks)) {
+                appliedFaults.addAll(result.get());
+            }
+        } catch (ExecutionException e) {
+            throw new CompletionException(e);
         }
+        appliedFaults.sort(Comparator.comparingLong(AppliedFault::timeMs));
         clock.sleepUntilMillis(endMillis);
         faults.faults().stream().map(TimedFault::fault).distinct().forEach(this::endFault);
         return appliedFaults;
@@ -70,6 +87,19 @@ record LocalTarget(LocalCluster cluster, LocalClusterOptions options, FaultSched
             }
         });
         return failures;
+    }
+
+    private List<AppliedFault> applySequence(List<TimedFault> sequence, RunClock clock) throws InterruptedException {
+        List<AppliedFault> appliedFaults = new ArrayList<>();
+        for (TimedFault timedFault : sequence) {
+            Fault fault = timedFault.fault();
+            clock.sleepUntilMillis(timedFault.timeMillis());
+            appliedFaults.add(
+                    new AppliedFault(clock.getElapsedMillis(), fault.kind().getLabel(), fault.target(), fault.value()));
+            cluster.applyFault(fault);
+            console.accept("Fault: " + fault);
+        }
+        return appliedFaults;
     }
 
     private void endFault(Fault fault) {
