@@ -45,6 +45,14 @@ replaces the original purpose of the second round, so an ordinary restart takes 
 - When a majority *knows* that its logs are lost, the rule would happily restart from the remaining log and silently drop
   fills. Those replicas wait for an operator instead.
 
+## A livelock that only slow machines showed
+
+Rounds first timed out after 275 ms and discarded their answers, and a recovering replica replied to each request with a
+request of its own, to start faster. After a power loss of a site of 2-core VMs, no shard had a leader after 90 s. Every resend
+added a request that then bounced between two replicas, queues grew past 275 ms, and so no round could finish. The random
+test had not shown it, because it ends every delay before it demands progress and has no CPU cost. Now a round never times out
+and a request never causes a request.
+
 ## The model
 
 Raft needs one thing from a disk: that a replica whose response counted toward a quorum never acts as if it had not given it.

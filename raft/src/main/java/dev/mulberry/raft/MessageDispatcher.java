@@ -154,18 +154,13 @@ final class MessageDispatcher {
     }
 
     private boolean onRecoveryRequest(int senderId, RecoveryRequestDecoder request) {
-        Role role = state.getRole();
         state.fence.onRecoveryRequest();
-        role.onNonceRenewed();
+        state.getRole().onNonceRenewed();
         if (request.flags().rollbackPossible()) {
             state.recovery.setRollbackPossible(true);
         }
         state.outbox.sendRemovalIfRemoved(senderId);
         state.outbox.sendRecoveryResponse(senderId, request.nonce());
-        RecoverySurvey survey = role.getSurvey();
-        if (survey != null) {
-            survey.onPeerStarted(senderId);
-        }
         return true;
     }
 

@@ -24,18 +24,25 @@ import java.util.Set;
  * </ul>
  *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
+ *
+ * <p>A round never times out: an answer is valid however late it is, and a site that restarts as a whole is at its slowest.
  */
 final class RecoverySurvey {
+    /** Voters that have answered are asked again now and then, because they may have recovered since. */
+    private static final int RESENDS_PER_REFRESH = 5;
+
+    /** An attested replica waits this many election timeouts, so that it hears every voter that is merely slow. */
+    private static final int ATTESTATION_TIMEOUT_COUNT = 4;
+
     private final ReplicaState state;
     private final Set<Integer> askedNodeIds = new HashSet<>();
     private Map<Integer, RecoveryAnswer> answers = new HashMap<>();
     private Map<Integer, RecoveryAnswer> previousAnswers = Map.of();
     private SnapshotMetadata newestPrefix;
     private long nonce;
-    private long roundDeadlineNanos;
     private long resendDeadlineNanos;
-    private boolean attested;
-    private boolean roundAttested;
+    private int resendCount;
+    private long attestationDeadlineNanos = RaftGroup.NO_DEADLINE;
     private boolean majorityLost;
     private boolean complete;
 
@@ -65,13 +72,17 @@ final class RecoverySurvey {
 
     List<Integer> getAwaitedNodeIds() {
         return getOtherVoters().stream()
-                .filter(nodeId -> !answers.containsKey(nodeId) && !previousAnswers.containsKey(nodeId))
+                .filter(nodeId -> !answers.containsKey(nodeId))
                 .toList();
     }
 
-    /** Makes the next whole round conclusive, whoever answers it. */
+    /** Starts a round that is conclusive after a timeout, whoever has answered it. */
     void attestDisk() {
-        attested = true;
+        if (!isAttested()) {
+            attestationDeadlineNanos =
+                    state.nowNanos + ATTESTATION_TIMEOUT_COUNT * state.settings.electionTimeoutNanos();
+            startRound();
+        }
     }
 
     /** Asks a node that proved reachable, which may know a newer configuration than this replica's disk. */
@@ -81,17 +92,11 @@ final class RecoverySurvey {
         }
     }
 
-    /** Asks a node again at once, because it has just started and missed the earlier requests. */
-    void onPeerStarted(int nodeId) {
-        if (getOtherVoters().contains(nodeId)) {
-            sendRequest(nodeId);
-        }
-    }
-
     void onAnswer(int senderId, long answeredNonce, RecoveryAnswer answer) {
-        if (complete || answeredNonce != nonce || answers.putIfAbsent(senderId, answer) != null) {
+        if (complete || answeredNonce != nonce) {
             return;
         }
+        answers.put(senderId, answer);
         if (!newestPrefix.getPosition().isAtLeast(answer.durablePrefix().getPosition())) {
             newestPrefix = answer.durablePrefix();
             getOtherVoters().forEach(this::onContact);
@@ -100,17 +105,17 @@ final class RecoverySurvey {
     }
 
     long poll() {
-        if (state.nowNanos >= roundDeadlineNanos) {
-            if (roundAttested && isMember()) {
-                completeSurvey();
-            } else {
-                startRound();
-            }
+        if (state.nowNanos >= attestationDeadlineNanos && isMember()) {
+            completeSurvey();
         } else if (state.nowNanos >= resendDeadlineNanos) {
             resendDeadlineNanos = state.getNextHeartbeatNanos();
-            getOtherVoters().forEach(this::sendRequest);
+            boolean refreshDue = ++resendCount % RESENDS_PER_REFRESH == 0;
+            (refreshDue ? getOtherVoters() : getAwaitedNodeIds()).forEach(this::sendRequest);
+            if (refreshDue) {
+                askedNodeIds.retainAll(getOtherVoters());
+            }
         }
-        return Math.min(roundDeadlineNanos, resendDeadlineNanos);
+        return resendDeadlineNanos;
     }
 
     private void startRound() {
@@ -118,16 +123,12 @@ final class RecoverySurvey {
         answers = new HashMap<>();
         askedNodeIds.clear();
         nonce = state.random.nextLong();
-        roundAttested = attested;
-        roundDeadlineNanos = state.nowNanos + state.settings.electionTimeoutNanos();
         resendDeadlineNanos = state.getNextHeartbeatNanos();
         getOtherVoters().forEach(this::onContact);
     }
 
     private void sendRequest(int nodeId) {
-        if (!answers.containsKey(nodeId)) {
-            state.outbox.sendRecoveryRequest(nodeId, nonce, isLossAccepted());
-        }
+        state.outbox.sendRecoveryRequest(nodeId, nonce, isLossAccepted());
     }
 
     private void evaluateRound() {
@@ -167,8 +168,12 @@ final class RecoverySurvey {
         complete = true;
     }
 
+    private boolean isAttested() {
+        return attestationDeadlineNanos != RaftGroup.NO_DEADLINE;
+    }
+
     private boolean isLossAccepted() {
-        return roundAttested && state.recovery.isLogLost();
+        return isAttested() && state.recovery.isLogLost();
     }
 
     private List<Integer> getOtherVoters() {

@@ -157,6 +157,17 @@ class RestartRuleTest {
     }
 
     @Test
+    void recoversWithFewMessagesWhenARoundTripExceedsTheElectionTimeout() {
+        cluster.delayNanos = cluster.settings.electionTimeoutNanos();
+        cluster.eventCounts.clear();
+        restartAllNodes();
+        cluster.runForMillis(1500);
+
+        assertThat(cluster.nodes).allMatch(node -> node.group.isRecovered());
+        assertThat(cluster.eventCounts.get("message")).isLessThan(500);
+    }
+
+    @Test
     void groupOfFiveRecoversAReplicaWhileAnotherIsDown() {
         cluster = TestCluster.startGroup(5);
         long term = getNode(1).group.getTerm();

@@ -45,6 +45,7 @@ final class TestCluster {
 
     long nowNanos = MILLISECOND;
     long maxSyncNanos = MILLISECOND / 2;
+    long delayNanos = MILLISECOND / 10;
     long jitterNanos;
     private long eventCount;
     private long commandCount;
@@ -250,7 +251,7 @@ final class TestCluster {
     }
 
     private long drawDelayNanos() {
-        return MILLISECOND / 10 + random.nextLong(jitterNanos + 1);
+        return delayNanos + random.nextLong(jitterNanos + 1);
     }
 
     private List<String> formatStatuses() {
