@@ -11,6 +11,7 @@ package dev.mulberry.node.placement;
 public record NodePlacement(
         NodeState state,
         boolean running,
+        boolean servingClients,
         long replicaCount,
         long leaderCount,
         long leaderlessGroupCount,
@@ -26,6 +27,7 @@ public record NodePlacement(
         return new NodePlacement(
                 node.state(),
                 node.liveness() == NodeView.Liveness.RUNNING,
+                node.servingClients(),
                 site.groups().stream()
                         .filter(group -> group.members().isMember(nodeId))
                         .count(),
@@ -40,8 +42,8 @@ public record NodePlacement(
                         && PlacementService.planSteps(site).isEmpty());
     }
 
-    /** Returns whether the node could stop now without an election and without costing any group its majority. */
+    /** Returns whether the node could stop now without an election, a client failover or the loss of a majority. */
     public boolean canStop() {
-        return leaderCount == 0 && leaderlessGroupCount == 0 && atRiskGroupCount == 0;
+        return !servingClients && leaderCount == 0 && leaderlessGroupCount == 0 && atRiskGroupCount == 0;
     }
 }

@@ -9,9 +9,15 @@ import java.util.List;
  * One node's answer to a survey.
  *
  * @param healthy whether its clock and its disk space allow it to lead
+ * @param servingClients false once a drain has moved its clients to other nodes
  * @param caughtUpGroups the groups whose log and history it holds in full
  */
-record NodeReport(boolean healthy, int shardLoopCount, List<Integer> caughtUpGroups, List<LedGroup> ledGroups) {
+record NodeReport(
+        boolean healthy,
+        boolean servingClients,
+        int shardLoopCount,
+        List<Integer> caughtUpGroups,
+        List<LedGroup> ledGroups) {
     /** A group that the node leads. See {@link RaftStatus} and {@link ReplicaStatus} for the components. */
     record LedGroup(
             int group,
@@ -32,9 +38,10 @@ record NodeReport(boolean healthy, int shardLoopCount, List<Integer> caughtUpGro
         }
     }
 
-    static NodeReport of(NodeContext node, List<ReplicaStatus> statuses) {
+    static NodeReport of(NodeContext node, boolean servingClients, List<ReplicaStatus> statuses) {
         return new NodeReport(
                 node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
+                servingClients,
                 node.getSettings().shardLoopCount(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)

@@ -32,6 +32,9 @@ public final class PlacementService implements LoopService {
     /** Longer than the age of a replica's published status, so that the next survey sees the effect of each step. */
     private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** The gateway loops of a draining node log their clients out gradually, within this time. */
+    private static final long CLIENT_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final NodeContext node;
     private final LoopContext loop;
     private final ControlLoop control;
@@ -45,6 +48,7 @@ public final class PlacementService implements LoopService {
     private long lastSurveyNanos;
     private boolean moving;
     private long referenceDataVersion;
+    private long lastActiveNanos;
 
     /** Registers the operator commands. The caller adds this service to {@code control}. */
     public PlacementService(NodeContext node, LoopContext loop, ControlLoop control, ReplicaStatusTable statuses) {
@@ -56,7 +60,8 @@ public final class PlacementService implements LoopService {
         control.registerCommand(
                 REPORT_COMMAND,
                 Scope.NODE,
-                _ -> CompletableFuture.completedFuture(NodeReport.of(node, statuses.getStatuses())));
+                _ -> CompletableFuture.completedFuture(
+                        NodeReport.of(node, isServingClients(), statuses.getStatuses())));
         new NodeCommands(node, control, this::awaitSurvey).registerCommands();
         control.registerCommand(AttestCommand.NAME, Scope.NODE, new AttestCommand(node, loop, control, statuses));
     }
@@ -83,18 +88,26 @@ public final class PlacementService implements LoopService {
 
     @Override
     public long poll() {
+        long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        if (!node.isDraining()) {
+            lastActiveNanos = nowNanos;
+        }
         ReferenceData data = node.getReferenceData();
         if (data.getVersion() != referenceDataVersion) {
             referenceDataVersion = data.getVersion();
             node.setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
         }
         if (control.getControlReplica().isLeader()) {
-            return pollSurvey(loop.getTimeSource().getMonotonicNanos());
+            return pollSurvey(nowNanos);
         }
         monitor = null;
         survey = null;
         takeWaiters().forEach(waiter -> waiter.cancel(false));
         return NO_DEADLINE;
+    }
+
+    private boolean isServingClients() {
+        return !node.isDraining() || loop.getTimeSource().getMonotonicNanos() - lastActiveNanos < CLIENT_DRAIN_NANOS;
     }
 
     private long pollSurvey(long nowNanos) {

@@ -54,10 +54,16 @@ final class SiteMonitor {
         long healthyNanos = measureDuration(healthySinceNanos, nodeId, report != null && report.healthy(), nowNanos);
         long silentNanos = measureDuration(silentSinceNanos, nodeId, report == null, nowNanos);
         if (report != null) {
-            return new NodeView(nodeId, state, Liveness.RUNNING, healthyNanos >= STABLE_NANOS, report.shardLoopCount());
+            return new NodeView(
+                    nodeId,
+                    state,
+                    Liveness.RUNNING,
+                    healthyNanos >= STABLE_NANOS,
+                    report.servingClients(),
+                    report.shardLoopCount());
         }
         Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
-        return new NodeView(nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, 1);
+        return new NodeView(nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, 1);
     }
 
     private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {

@@ -15,7 +15,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
         return nodes.stream()
                 .filter(node -> node.nodeId() == nodeId)
                 .findFirst()
-                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, 1));
+                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, 1));
     }
 
     /** Returns whether one of the group's replicas is being replaced. */
