@@ -186,6 +186,8 @@ public final class PendingRequests extends RequestRows {
                     && getForwarder(request) == answer.get(EventField.FORWARDER)
                     && (anyPostingSite || getPostingSite(request) == answer.get(EventField.POSTING_SITE))) {
                 deleteRow(request);
+                // An owner can inherit a copy of its own request, and may have been reviewing the other row.
+                queueReviewsOfTarget(answer.getAccountId(), answer.getTargetRequestId(), answer.getInstrumentId());
                 return;
             }
         }

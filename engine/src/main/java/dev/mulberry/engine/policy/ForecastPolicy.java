@@ -24,7 +24,7 @@ final class ForecastPolicy implements QuotaPolicy {
     private static final double DISCOUNT_ROUND_TRIPS = 2;
 
     /** A site is short when it holds less than this fraction of its part. */
-    private static final double SHORTAGE_FRACTION = 0.5;
+    private static final double SHORTAGE_FRACTION = 0.7;
 
     /** The smallest push, in mean orders. */
     private static final double MIN_PUSH_ORDER_COUNT = 4;

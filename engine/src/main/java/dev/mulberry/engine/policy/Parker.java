@@ -24,13 +24,13 @@ final class Parker {
     private static final int MAX_POSTINGS_PER_REVIEW = 2 * Event.MAX_ITEM_COUNT;
 
     /** The share covers the forecast demand of this many idle intervals. */
-    private static final double KEPT_INTERVAL_COUNT = 2;
+    private static final double KEPT_INTERVAL_COUNT = 5;
 
     /** A surplus below this fraction of the holding is not worth an event. */
-    private static final double MIN_SURPLUS_FRACTION = 0.125;
+    private static final double MIN_SURPLUS_FRACTION = 0.25;
 
     /** A posting's reserve is released when its share has fallen to this fraction of the usual one. */
-    private static final double REFILL_FRACTION = 0.5;
+    private static final double REFILL_FRACTION = 0.4;
 
     private final ShardState state;
     private final Postings postings;
