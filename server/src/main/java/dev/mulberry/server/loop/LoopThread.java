@@ -166,13 +166,14 @@ public final class LoopThread implements LoopContext, Transport {
         return running;
     }
 
-    /** Runs {@code flush} in the next {@link #flushOutputs}, at the latest at the end of this iteration. */
+    /** Runs {@code flush} in the next {@link #flush}, at the latest at the end of this iteration. */
     public void scheduleFlush(Runnable flush) {
         pendingFlushes.add(flush);
     }
 
     /** Wakes the loops and writes to the peers that were sent to. */
-    public void flushOutputs() {
+    @Override
+    public void flush() {
         for (; loopsToWake != 0; loopsToWake &= loopsToWake - 1) {
             group.getThreads().get(Long.numberOfTrailingZeros(loopsToWake)).wake();
         }
@@ -247,7 +248,7 @@ public final class LoopThread implements LoopContext, Transport {
             task.run();
         }
         long deadlineNanos = getLoop().poll();
-        flushOutputs();
+        flush();
 
         long nowNanos = timeSource.getMonotonicNanos();
         iterationMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nowNanos - busySinceNanos));

@@ -20,7 +20,7 @@ final class GatewayConnection extends LoopConnection implements ClientConnection
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
         // Other loops come first: a write to one of them advances many requests, and this write only one.
-        thread.flushOutputs();
+        thread.flush();
         writeBytes(buffer, offset, length);
     }
 
