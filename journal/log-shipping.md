@@ -57,3 +57,6 @@ then receives only what this one has committed, and both would wait forever.
   events travel on the live connection and overtake the backlog on the bulk one. After a 30 s cut on an overloaded host, one
   node restarted its 42 streams 1,900 times, each time adding a window to the queue that it was waiting for. A backlog now
   always gets the long timeout, and the timeout doubles while there is no progress.
+- **The relay came too late.** On real machines, confirmations between a and b took up to 1.2 s at the moment c was cut off.
+  One of them had a few more of c's events, so the other could import nothing from it until the 1 s timeout turned the relay
+  on. The virtual network had always cut both links at the same event. The relay now starts after one missed heartbeat.

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 
 /** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
 final class LeaderSession {
-    private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact) {}
 
@@ -115,7 +115,7 @@ final class LeaderSession {
     }
 
     private void runPeriodicChecks(long nowNanos) {
-        importer.checkProgress(nowNanos, HEARTBEAT_INTERVAL_NANOS);
+        importer.checkProgress(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {
             if (!peer.link.isHeard(nowNanos)) {

@@ -91,8 +91,8 @@ final class ShardImporter {
         }
     }
 
-    /** Does the periodic checks. Called every {@code intervalNanos}. */
-    void checkProgress(long nowNanos, long intervalNanos) {
+    /** Does the periodic checks. Called once per heartbeat interval. */
+    void checkProgress(long nowNanos) {
         updateBacklogLimits(nowNanos);
         // A replacement site has no orders to leave room for until it has imported the history.
         boolean isJoining = SiteMembership.isJoining(
@@ -104,7 +104,7 @@ final class ShardImporter {
                 importer.resetToCommitted();
             }
             importer.setPaced(!isJoining);
-            importer.getSubscription().checkProgress(nowNanos, intervalNanos);
+            importer.getSubscription().checkProgress(nowNanos);
             if (importer.isDelayedByTimestamp()) {
                 raiseTimestampAlarm(origin, nowNanos);
             }

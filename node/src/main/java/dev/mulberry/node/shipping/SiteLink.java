@@ -116,7 +116,11 @@ final class SiteLink {
     }
 
     boolean isHeard(long nowNanos) {
-        return latest != null && nowNanos - receivedNanos < CONTACT_TIMEOUT_NANOS;
+        return isHeardSince(nowNanos - CONTACT_TIMEOUT_NANOS);
+    }
+
+    boolean isHeardSince(long sinceNanos) {
+        return latest != null && receivedNanos > sinceNanos;
     }
 
     /** Returns whether the other site's copy of the log of {@code origin} is a backlog behind this site's. */

@@ -22,6 +22,8 @@ final class Subscription {
     /** A backlog queues behind other shards' on disk and on the bulk connection, where a resend would add to it. */
     private static final long BACKLOG_STALL_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MISSED_HEARTBEAT_NANOS = LeaderSession.HEARTBEAT_INTERVAL_NANOS * 5 / 4;
+
     private static final int MAX_BACKOFF_SHIFT = 2;
     private static final int MAX_WINDOW_GROWTH = 16;
     private static final int QUEUE_BYTES_PER_EVENT = 64;
@@ -79,23 +81,24 @@ final class Subscription {
         return true;
     }
 
-    /** Chooses the source, sizes the window and restarts a stalled stream. Called every {@code intervalNanos}. */
-    void checkProgress(long nowNanos, long intervalNanos) {
+    /** Chooses the source, sizes the window and restarts a stalled stream. Called once per heartbeat interval. */
+    void checkProgress(long nowNanos) {
         long committedIndex = shard.getEngine().getLastIndex(origin);
-        long intervalCount = 1 + source.getRoundTripNanos() / intervalNanos;
+        long intervalCount = 1 + source.getRoundTripNanos() / LeaderSession.HEARTBEAT_INTERVAL_NANOS;
         windowEvents = Math.clamp(
                 3 * intervalCount * (committedIndex - checkedCommittedIndex),
                 minWindowEvents,
                 minWindowEvents * MAX_WINDOW_GROWTH);
         checkedCommittedIndex = committedIndex;
 
+        boolean hasProgressed = queue.getReceivedIndex() != checkedReceivedIndex;
         long expectedIndex = Math.min(getLimitIndex(), getSourceProgress().committedIndex());
-        if (queue.getReceivedIndex() != checkedReceivedIndex || queue.getReceivedIndex() >= expectedIndex) {
+        if (hasProgressed || queue.getReceivedIndex() >= expectedIndex) {
             checkedReceivedIndex = queue.getReceivedIndex();
             backoffShift = 0;
             progressNanos = nowNanos;
         }
-        SiteLink bestSource = chooseSource(nowNanos);
+        SiteLink bestSource = chooseSource(hasProgressed, nowNanos);
         if (bestSource.getSite() != source.getSite()
                 || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
             source = bestSource;
@@ -143,19 +146,29 @@ final class Subscription {
         return shard.getEngine().getLastIndex(origin) < cutoffIndex ? Math.min(limitIndex, cutoffIndex) : 0;
     }
 
-    private SiteLink chooseSource(long nowNanos) {
+    /**
+     * When a site fails, the other two hold different prefixes of its log, and the one with less cannot confirm the other's
+     * events. So the relay is used after a single missed heartbeat if it has recent events that are not arriving directly.
+     */
+    private SiteLink chooseSource(boolean hasProgressed, long nowNanos) {
         ShardEngine engine = shard.getEngine();
         SiteLink direct = links.getLink(origin);
         SiteLink relay = links.getThirdSiteLink(direct.getSite());
-        boolean isDirectUnusable = direct.isTimedOut(nowNanos) || direct.isRetired(engine);
+        LogProgress relayCopy = relay.getView(origin).log();
+        boolean isRelayAhead = relayCopy.committedIndex() > queue.getReceivedIndex() && !isBehind(relayCopy);
+        boolean isDirectStalled = !hasProgressed && !direct.isHeardSince(nowNanos - MISSED_HEARTBEAT_NANOS);
+        boolean isDirectUnusable =
+                (isDirectStalled && isRelayAhead) || direct.isTimedOut(nowNanos) || direct.isRetired(engine);
         return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;
     }
 
+    private boolean isBehind(LogProgress otherCopy) {
+        return LogProgress.isBacklog(shard.getEngine().getLastTimestamp(origin), otherCopy.committedTimestamp());
+    }
+
     private long getStallTimeoutNanos() {
-        boolean isBehind = LogProgress.isBacklog(
-                shard.getEngine().getLastTimestamp(origin), getSourceProgress().committedTimestamp());
-        return 2 * source.getRoundTripNanos()
-                + ((isBehind ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS) << backoffShift);
+        long marginNanos = isBehind(getSourceProgress()) ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS;
+        return 2 * source.getRoundTripNanos() + (marginNanos << backoffShift);
     }
 
     private void restartStream(long nowNanos) {

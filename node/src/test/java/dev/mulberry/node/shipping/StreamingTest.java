@@ -91,6 +91,17 @@ class StreamingTest {
     }
 
     @Test
+    void survivorsWithDifferentPrefixesOfALostSitesLogConfirmBeforeItTimesOut() {
+        sites.runLoad(1_000, 1);
+        sites.network.cutLink(B, C);
+        sites.runLoad(10, 1);
+        sites.network.isolateSite(C);
+        sites.runLoad(50, 1);
+
+        assertThat(sites.measureConfirmation(A)).isLessThan(350);
+    }
+
+    @Test
     void scenario20LostSitesTransferReachesTheThirdSiteThroughTheRelay() {
         sites.network.cutLink(A, C);
         sites.sendBuyOrder(B, 800_000);
