@@ -49,9 +49,9 @@
   <sbe:message name="ReplayRequest" id="3">
     <field name="replayId" id="1" type="int64"/>
     <field name="fromPresent" id="2" type="flag"/>
-    <field name="after" id="3" type="cursor"/>
-    <group name="accounts" id="4">
-      <field name="accountId" id="5" type="account"/>
+    <group name="streams" id="3">
+      <field name="accountId" id="4" type="account"/>
+      <field name="after" id="5" type="cursor"/>
     </group>
   </sbe:message>
 

@@ -53,13 +53,6 @@ public final class Cursor {
         return this;
     }
 
-    /** Lowers each position to that of {@code other}. */
-    public void rewindTo(Cursor other) {
-        positionA = Math.min(positionA, other.positionA);
-        positionB = Math.min(positionB, other.positionB);
-        positionC = Math.min(positionC, other.positionC);
-    }
-
     /** Returns whether no position of {@code other} is ahead of this cursor. */
     public boolean covers(Cursor other) {
         return positionA >= other.positionA && positionB >= other.positionB && positionC >= other.positionC;

@@ -12,6 +12,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class FeedService implements ShardService {
     /** Keeps a gateway's last subscription after it ends, so that a delayed first batch cannot reopen it. */
     private final Int2ObjectHashMap<Subscription> subscriptionsByGateway = new Int2ObjectHashMap<>();
 
+    private final AccountActivity activity = new AccountActivity();
     private final BatchReader reader = new BatchReader();
     private final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
     private final CommandDecoder commandDecoder = new CommandDecoder();
@@ -112,6 +114,7 @@ public final class FeedService implements ShardService {
     public void onEvent(int origin, long index, long runningHash, Event event) {
         int accountId = event.getAccountId();
         int postingAccountId = event.getPostingAccountId();
+        activity.recordEvent(origin, index, accountId, postingAccountId);
         for (int i = 0; i < openSubscriptions.size(); i++) {
             Subscription subscription = openSubscriptions.get(i);
             if (subscription.getFilter().matches(accountId, postingAccountId)) {
@@ -224,19 +227,43 @@ public final class FeedService implements ShardService {
 
     private void startReplay(Subscription subscription, ReplayRequestDecoder request) {
         long replayId = request.replayId();
-        Cursor after = request.fromPresent() != 0 ? history.getEnd() : Cursor.of(request::after);
+        Cursor after = history.getEnd();
         AccountFilter accounts = new AccountFilter();
-        request.accounts().forEach(account -> accounts.setAccount(account.accountId(), true));
+        AccountFilter laggingAccounts = new AccountFilter();
+        for (ReplayRequestDecoder.StreamsDecoder stream : request.streams()) {
+            accounts.setAccount(stream.accountId(), true);
+            if (request.fromPresent() == 0 && rewindToMissedEvents(after, stream)) {
+                laggingAccounts.setAccount(stream.accountId(), true);
+            }
+        }
         if (tryFinishReplay(subscription, replayId, accounts, MergedPage.createEmpty(after))) {
             return;
         }
-        history.readPage(after, accounts.narrowQuery(history.createFilter()), Long.MAX_VALUE, page -> {
+        shard.getNodeContext().getCounters().getCounter("feed_replay_reads").increment();
+        history.readPage(after, laggingAccounts.narrowQuery(history.createFilter()), Long.MAX_VALUE, page -> {
             if (subscription.isOpen()
                     && (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page))) {
                 subscription.addReplayPage(replayId, page, false);
             }
             shard.requestPoll();
         });
+    }
+
+    /** Lowers {@code after} to the stream's cursor in each log where it may have missed an event. */
+    private boolean rewindToMissedEvents(Cursor after, ReplayRequestDecoder.StreamsDecoder stream) {
+        boolean lagging = false;
+        for (int origin = 0; origin < history.getOriginCount(); origin++) {
+            long position = stream.after(origin);
+            if (activity.mayHaveEvents(
+                    stream.accountId(),
+                    origin,
+                    LogPosition.getIndex(position),
+                    history.getLog(origin).getLastIndex())) {
+                after.set(origin, Math.min(position, after.get(origin)));
+                lagging = true;
+            }
+        }
+        return lagging;
     }
 
     private boolean tryFinishReplay(Subscription subscription, long replayId, AccountFilter accounts, MergedPage page) {

@@ -1,8 +1,6 @@
 package dev.mulberry.node.feed;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.engine.event.Event;
-import dev.mulberry.engine.event.EventField;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryPageEncoder;
 import dev.mulberry.protocol.HistoryQueryDecoder;
@@ -12,22 +10,11 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /** Reads one page of the stable or the live history, and formats it in the background. */
 final class HistoryPageRead {
     /** Leaves room in a frame for one more event of the largest kind, a transfer with all its items. */
     private static final int MAX_PAGE_BYTES = Protocol.MAX_MESSAGE_BYTES - 16 * 1024;
-
-    /** The fields of a fill that describe the trader's order, which the dealer must not see. */
-    private static final List<String> ORDER_FIELD_NAMES = Stream.of(
-                    EventField.FILLED_QUANTITY, EventField.REMAINING_QUANTITY, EventField.FLAGS)
-            .map(EventField::getExportName)
-            .toList();
-
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final MergedHistory history;
     private final QueryStep step;
@@ -77,15 +64,17 @@ final class HistoryPageRead {
         HistoryPageEncoder.EventsEncoder events =
                 encoder.eventsCount(page.events().size());
         Event event = new Event();
+        EventJsonWriter json = new EventJsonWriter();
         for (int row = 0; row < page.events().size() && encoder.encodedLength() < MAX_PAGE_BYTES; row++) {
             LoggedEvent logged = page.events().get(row);
-            byte[] fields = JSON.writeValueAsBytes(getVisibleFields(logged.decodeInto(event)));
+            logged.decodeInto(event);
+            int length = json.writeFields(event, step.maySeeAccount(event.getAccountId()));
             events.next()
                     .origin((short) logged.origin())
                     .position(logged.position())
                     .timestamp(logged.timestamp())
                     .eventType(event.getType().name())
-                    .putFields(fields, 0, fields.length);
+                    .putFields(json.getBuffer(), 0, length);
         }
         MergedPage formatted = page.truncate(events.resetCountToIndex());
         formatted.next().writeTo(encoder::putNextCursor);
@@ -94,14 +83,5 @@ final class HistoryPageRead {
                 .frontier(frontier)
                 .endReached(Protocol.encodeBoolean(formatted.endReached())));
         return frames;
-    }
-
-    private Map<String, Object> getVisibleFields(Event event) {
-        Map<String, Object> fields = event.toFieldMap();
-        if (!step.maySeeAccount(event.getAccountId())) {
-            ORDER_FIELD_NAMES.forEach(fields::remove);
-        }
-        fields.put("wall_nanos", event.getWallNanos());
-        return fields;
     }
 }

@@ -17,7 +17,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class ReplayScheduler {
     private static final int MAX_OUTSTANDING_PAGE_COUNT = 4;
-    private static final int MAX_GROUP_SIZE = 4096;
+    private static final int MAX_GROUP_SIZE = 2048;
 
     /** All streams that lag by fewer events than this belong to one group. */
     private static final long SHORT_LAG_EVENT_COUNT = 1 << 16;
@@ -99,13 +99,13 @@ final class ReplayScheduler {
         ReplayRequestEncoder request = batch.beginMessage(new ReplayRequestEncoder())
                 .replayId(replayId)
                 .fromPresent(BatchWriter.encodeFlag(group.getFirst().state == ReportStream.State.STARTING));
-        Cursor after = feedCursor.copy();
-        ReplayRequestEncoder.AccountsEncoder accounts = request.accountsCount(group.size());
+        ReplayRequestEncoder.StreamsEncoder streams = request.streamsCount(group.size());
         for (ReportStream stream : group) {
-            after.rewindTo(stream.delivered);
-            accounts.next().accountId(stream.session.getReportAccountId());
+            Cursor after = stream.delivered;
+            streams.next()
+                    .accountId(stream.session.getReportAccountId())
+                    .putAfter(after.get(0), after.get(1), after.get(2));
         }
-        after.writeTo(request::putAfter);
         batch.endMessage(request);
     }
 }

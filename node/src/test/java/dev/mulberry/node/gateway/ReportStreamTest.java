@@ -52,6 +52,17 @@ class ReportStreamTest extends VenueFixture {
     }
 
     @Test
+    void readsNoHistoryForASessionThatMissedNothing() {
+        FakeClient idle = venue.connect("a3", "trader-2");
+        idle.disconnect();
+        buyUnits(trader, 1, 3000);
+        FakeClient resumed = reconnect(idle, "a2", "trader-2");
+        buyUnits(resumed, 1, 1);
+        assertThat(resumed.getReportTypes()).containsExactly(FILL);
+        assertThat(venue.getCounter("a1", "feed_replay_reads")).isZero();
+    }
+
+    @Test
     void pausesASlowReaderWithoutDelayingOthersOrLosingReports() {
         FakeClient neighbour = venue.connect("a1", "trader-2");
         dealer.reading = false;
