@@ -145,6 +145,11 @@ final class FakeVenue implements TimeSource, Transport {
         }
     }
 
+    /** Advances the clock while every process is paused. */
+    void skipMillis(int durationMillis) {
+        nowMillis += durationMillis;
+    }
+
     /** Lets requests reach their leaders, without applying them. */
     void forwardRequests() {
         gatewaysByNodeId.values().forEach(GatewayLoop::poll);

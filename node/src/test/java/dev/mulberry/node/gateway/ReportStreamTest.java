@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.gateway.FakeClient.Report;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,25 @@ class ReportStreamTest extends VenueFixture {
         venue.runMillis(2000);
         assertThat(dealer.reports).hasSize(3001);
         assertThat(dealer.getUnconfirmedFills()).isEmpty();
+    }
+
+    @Test
+    void keepsADeferredFillWhenAnIdleSessionsBufferIsReleased() {
+        FakeClient remote = venue.connect("b1", "trader-2");
+        for (int count = 0; count < 1000; count++) {
+            dealer.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(1));
+        }
+        remote.buy(1, 0, 1);
+        long importedIndex = leader.getEngine().getLastIndex(FakeVenue.SITE_B);
+        while (leader.getEngine().getLastIndex(FakeVenue.SITE_B) == importedIndex) {
+            venue.runMillis(1);
+        }
+        venue.runMillis(1);
+        assertThat(dealer.reports).as("reports while the fill is deferred").hasSize(1);
+
+        venue.skipMillis(6000);
+        venue.runMillis(10);
+        assertThat(dealer.getReportTypes()).endsWith(FILL);
     }
 
     @Test
