@@ -9,8 +9,7 @@ final class Candidate extends Campaign {
 
     private Candidate(ReplicaState state) {
         super(state);
-        timeoutNanos =
-                state.settings.electionTimeoutNanos() + state.random.nextLong(state.settings.electionTimeoutNanos());
+        timeoutNanos = state.getElectionTimeoutNanos() + state.random.nextLong(state.getElectionTimeoutNanos());
     }
 
     static void startElection(ReplicaState state) {

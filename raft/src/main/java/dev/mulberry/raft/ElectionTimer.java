@@ -21,7 +21,7 @@ final class ElectionTimer {
     }
 
     void restart() {
-        silenceDeadlineNanos = state.nowNanos + settings.electionTimeoutNanos();
+        silenceDeadlineNanos = state.nowNanos + state.getElectionTimeoutNanos();
         electionDeadlineNanos = RaftGroup.NO_DEADLINE;
         postponed = false;
     }

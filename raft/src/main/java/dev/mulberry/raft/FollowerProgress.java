@@ -59,8 +59,7 @@ final class FollowerProgress {
     }
 
     boolean isResponsive() {
-        return unansweredHeartbeatCount * state.settings.heartbeatIntervalNanos()
-                < state.settings.electionTimeoutNanos();
+        return unansweredHeartbeatCount * state.settings.heartbeatIntervalNanos() < state.getElectionTimeoutNanos();
     }
 
     boolean isUpToDate(long requiredIndex) {

@@ -4,6 +4,8 @@ import java.util.random.RandomGenerator;
 
 /** The parts of a replica that outlive its {@link Role}, the change of role, and the order of work in a poll. */
 final class ReplicaState {
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
+
     final int nodeId;
     final RaftSettings settings;
     final RaftHost host;
@@ -79,6 +81,12 @@ final class ReplicaState {
     boolean isCaughtUp() {
         return recovery.isRecovered()
                 && log.countBytes(log.getAppliedIndex(), log.getCommitIndex()) <= settings.maxInFlightBytes();
+    }
+
+    /** Returns the election timeout, doubled for each term that has just failed to commit, so that slow machines elect too. */
+    long getElectionTimeoutNanos() {
+        long failedTermCount = persistent.getTerm() - log.getTerm(log.getCommitIndex()) - 1;
+        return settings.electionTimeoutNanos() << Math.clamp(failedTermCount, 0, MAX_TIMEOUT_DOUBLING_COUNT);
     }
 
     long getNextHeartbeatNanos() {

@@ -75,6 +75,14 @@ class ElectionTest {
     }
 
     @Test
+    void electsALeaderWhenARoundTripExceedsTheElectionTimeout() {
+        cluster.delayNanos = 2 * cluster.settings.electionTimeoutNanos();
+        cluster.getNode(1).kill();
+
+        cluster.commitCommand();
+    }
+
+    @Test
     void transferTakesAFewMillisecondsAndAppliesEarlierProposalsFirst() {
         long commandId = cluster.propose(cluster.getNode(1));
 
