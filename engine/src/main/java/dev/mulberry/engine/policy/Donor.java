@@ -22,7 +22,7 @@ import dev.mulberry.engine.state.Treaps;
  * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
  */
 public final class Donor {
-    private static final int MAX_EXAMINED_ORDERS = 32;
+    private static final int MAX_EXAMINED_ROWS = 32;
 
     private static final RowLayout CLAIM_LAYOUT = new RowLayout();
     private static final int CLAIM_EXPIRY_NANOS = CLAIM_LAYOUT.addLong();
@@ -132,7 +132,17 @@ public final class Donor {
         long shortfall = required
                 - trees.sumThrough(book, Sites.getFirstPeer(localSite), limitRank)
                 - trees.sumThrough(book, Sites.getSecondPeer(localSite), limitRank);
-        return shortfall > 0 && shortfall <= trees.sumThrough(book, localSite, limitRank) ? shortfall : 0;
+        if (shortfall <= 0 || shortfall > trees.sumThrough(book, localSite, limitRank)) {
+            return 0;
+        }
+        // Reserve that was released to the claim counts as this site's until the release is acknowledged.
+        int posting = trees.findFirstWeighted(book, localSite);
+        for (int count = 0; posting != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
+            shortfall -= state.escrow().getReserve(posting, localSite)
+                    - state.escrow().getReleasableReserve(posting);
+            posting = trees.findNextWeighted(posting, localSite);
+        }
+        return Math.max(0, shortfall);
     }
 
     private long computeGrantNanos() {
@@ -162,7 +172,7 @@ public final class Donor {
     private long sumOlderOrders(int book, int requester, long timestamp) {
         long sum = 0;
         int row = orders.findBest(book);
-        for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ORDERS; count++) {
+        for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             long localTimestamp = orders.getTimestamp(row);
             boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
             if (older && gatherer.isFillableVenueWide(orders.load(row, order))) {

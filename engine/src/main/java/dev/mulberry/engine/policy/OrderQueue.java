@@ -26,8 +26,8 @@ public final class OrderQueue {
     /** The most waiting orders that one step fills, and the most that it passes over. */
     private static final int MAX_ORDERS_PER_STEP = 256;
 
-    /** Allows for the commits and batching at both sites. */
-    private static final long RETRY_MARGIN_NANOS = 20 * ShardClock.NANOS_PER_MILLI;
+    /** Allows for the commits and batching at both sites, and for three attempts within the default quota wait. */
+    private static final long RETRY_MARGIN_NANOS = 12 * ShardClock.NANOS_PER_MILLI;
 
     private final ShardState state;
     private final Postings postings;

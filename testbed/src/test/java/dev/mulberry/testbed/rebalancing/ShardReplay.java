@@ -1,0 +1,182 @@
+package dev.mulberry.testbed.rebalancing;
+
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
+
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.storage.RunningHash;
+import dev.mulberry.testbed.market.Request;
+import dev.mulberry.testbed.market.Terms;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Runs one shard's requests through its three engines in virtual time, with the shipping delays of a real cluster. */
+final class ShardReplay {
+    private static final long MILLISECOND = ShardClock.NANOS_PER_MILLI;
+    private static final long START_WALL_NANOS = 1_800_000_000_000_000_000L;
+
+    /** The link's 35 ms, and the commit of the import. */
+    private static final int ONE_WAY_MILLIS = 37;
+
+    private static final int SHIPPING_INTERVAL_MILLIS = 4;
+    private static final int SET_UP_MILLIS = 5000;
+    private static final Set<EventType> URGENT_TYPES =
+            EnumSet.of(EventType.CANCEL_PENDING, EventType.QUOTA_REQUESTED, EventType.TRANSFER, EventType.RELEASE);
+
+    private record Shipment(long arrivalMillis, DirectBuffer importCommand) {}
+
+    private final CommandWriter commands = new CommandWriter();
+    private final List<Site> sites =
+            IntStream.range(0, MAX_SITE_COUNT).mapToObj(Site::new).toList();
+    private final ReplayTotals totals;
+    private long nowMillis = -SET_UP_MILLIS;
+
+    ShardReplay(ReplayTotals totals) {
+        this.totals = totals;
+    }
+
+    void run(List<Request> requests, PolicySettings policy, long durationMillis) {
+        sites.forEach(site -> site.appendCommand(commands.writePolicy(
+                0, policy.policy(), policy.disabledFeatures(), policy.parkPercent(), policy.parkIdleMillis())));
+        int next = 0;
+        for (; nowMillis < durationMillis + 2 * Protocol.DEFAULT_QUOTA_WAIT_MILLIS; nowMillis++) {
+            for (; next < requests.size() && isDue(requests.get(next)); next++) {
+                sites.get(requests.get(next).site()).appendCommand(writeCommand(requests.get(next)));
+            }
+            sites.forEach(Site::runMillisecond);
+            if (nowMillis == durationMillis) {
+                totals.addHoldings(sites.getLast().engine);
+            }
+        }
+    }
+
+    private boolean isDue(Request request) {
+        return request.timeNanos() < Math.max(0, nowMillis * MILLISECOND);
+    }
+
+    private int writeCommand(Request request) {
+        Terms terms = request.terms();
+        return switch (terms.action()) {
+            case POST ->
+                commands.writePost(
+                        request.account(),
+                        request.requestId(),
+                        request.instrument(),
+                        terms.side(),
+                        terms.price(),
+                        terms.quantity(),
+                        terms.minQuantity(),
+                        0);
+            case AMEND ->
+                commands.writeAmend(
+                        request.account(),
+                        request.requestId(),
+                        request.instrument(),
+                        terms.targetId(),
+                        terms.price(),
+                        terms.quantity());
+            case ORDER ->
+                commands.writeOrder(
+                        request.account(),
+                        request.requestId(),
+                        request.instrument(),
+                        terms.side(),
+                        terms.timeInForce(),
+                        terms.price(),
+                        terms.quantity(),
+                        terms.minQuantity(),
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+            case CANCEL ->
+                commands.writeCancel(request.account(), request.requestId(), request.instrument(), terms.targetId());
+        };
+    }
+
+    private final class Site implements EngineListener {
+        private final int site;
+        private final ShardEngine engine;
+        private final EntryWriter entry = new EntryWriter();
+        private final Deque<Shipment> arrivals = new ArrayDeque<>();
+        private final MutableDirectBuffer unshipped = new ExpandableArrayBuffer();
+        private int unshippedBytes;
+        private boolean urgent;
+        private long shippedIndex;
+        private long shippedHash = RunningHash.INITIAL;
+
+        Site(int site) {
+            this.site = site;
+            engine = new ShardEngine(EngineSettings.createDefault(site, MAX_SITE_COUNT), this);
+        }
+
+        @Override
+        public void onEvent(int origin, long index, long runningHash, Event event) {
+            if (origin == site) {
+                unshipped.putBytes(unshippedBytes, event.getBuffer(), event.getOffset(), event.getLength());
+                unshippedBytes += event.getLength();
+                urgent |= URGENT_TYPES.contains(event.getType());
+                if (nowMillis >= 0) {
+                    totals.addEvent(origin, event);
+                }
+            }
+        }
+
+        void appendCommand(int length) {
+            entry.appendCommand(commands.getBuffer(), 0, length);
+        }
+
+        void runMillisecond() {
+            while (!arrivals.isEmpty() && arrivals.getFirst().arrivalMillis() <= nowMillis) {
+                DirectBuffer command = arrivals.removeFirst().importCommand();
+                entry.appendCommand(command, 0, command.capacity());
+            }
+            long shardTimeNanos = (SET_UP_MILLIS + nowMillis) * MILLISECOND;
+            if (entry.hasCommands() || engine.getNextDeadlineNanos() <= shardTimeNanos) {
+                entry.writeHeader(
+                        START_WALL_NANOS + shardTimeNanos + (site - 1) * 300L * MILLISECOND, shardTimeNanos, true);
+                engine.apply(entry.getBuffer(), 0, entry.getLength());
+                entry.reset();
+            }
+            if (unshippedBytes > 0 && (urgent || nowMillis % SHIPPING_INTERVAL_MILLIS == 0)) {
+                shipEvents();
+            }
+        }
+
+        private void shipEvents() {
+            byte[] command = new byte
+                    [commands.writeImport(
+                            site,
+                            site,
+                            0,
+                            shippedIndex + 1,
+                            shippedHash,
+                            engine.getRunningHash(site),
+                            unshipped,
+                            0,
+                            unshippedBytes)];
+            commands.getBuffer().getBytes(0, command);
+            Shipment shipment = new Shipment(nowMillis + ONE_WAY_MILLIS, new UnsafeBuffer(command));
+            sites.get(Sites.getFirstPeer(site)).arrivals.add(shipment);
+            sites.get(Sites.getSecondPeer(site)).arrivals.add(shipment);
+            shippedIndex = engine.getLastIndex(site);
+            shippedHash = engine.getRunningHash(site);
+            unshippedBytes = 0;
+            urgent = false;
+        }
+    }
+}
