@@ -107,13 +107,14 @@ public record Benchmark(
 
     private RunReport writeResults(RunRecord record) throws IOException {
         try (record) {
-            if (keepRecord) {
-                console.accept("Writing the record");
-                RecordFiles.writeRecord(record, outputDirectory);
-            }
+
             console.accept("Checking every answer");
             RunReport report = RunReport.create(record, keepRecord);
             report.writeFiles(outputDirectory);
+            if (keepRecord || report.hasViolations()) {
+                console.accept("Writing the record");
+                RecordFiles.writeRecord(record, outputDirectory);
+            }
             return report;
         }
     }

@@ -37,6 +37,9 @@ import java.util.function.IntPredicate;
 final class LoadRun {
     private static final Duration OPEN_DELAY = Duration.ofMillis(500);
 
+    /** Sites park the quota of a new posting after two idle seconds, and that work belongs to the set-up. */
+    private static final Duration IDLE_TIME = Duration.ofSeconds(3);
+
     /** With thousands of connections, each request costs its own TLS records and system calls. */
     private static final int REQUESTS_PER_SECOND_PER_THREAD = 10_000;
 
@@ -137,6 +140,7 @@ final class LoadRun {
             generator.cancelEarlierPostings();
         }
         generator.sendSetUp();
+        Thread.sleep(IDLE_TIME);
         requireReplicated("the set-up");
         System.gc();
     }
@@ -191,23 +195,26 @@ final class LoadRun {
         // The second pass covers the acknowledgements of the first, which move the frontier past the last fill.
         convergence.waitUntilReplicated();
         List<SiteDigest> digests = convergence.readDigests();
+        LoadProgress progress = generator.getProgress();
+        progress.limitFillReports(convergence.getCommonCursors());
         console.accept("Reading the history");
         HistoryReader history = new HistoryReader(operator, mapping, hotInstrument);
         responseLogs.addAll(
                 history.readFills(convergence.getAvailableSites(), startCursors, convergence.getCommonCursors()));
 
-        LoadProgress progress = generator.getProgress();
         IntPredicate sites = getAvailableSites();
         long expectedCount = responseLogs.parallelStream()
                 .mapToLong(fills -> progress.countExpectedFillReports(fills, sites))
                 .sum();
         DELIVERY_WAIT.waitUntilZero(() -> expectedCount - progress.countFillReports(sites));
         generator.waitForSilence();
+        List<String> failures = new ArrayList<>(target.findFailures(convergence.getFailuresBySite()));
+        failures.addAll(generator.getSessionFailures());
         return new Verification(
                 startNanos,
                 findLostSites(),
                 digests,
-                target.findFailures(convergence.getFailuresBySite()),
+                failures,
                 history.getTransferCount(),
                 history.getHotTransferCount(),
                 history.getMaxLogicalCounter());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks that the trader, the dealer and the history each hold every fill of one shard once, with equal terms. */
 final class FillCheck {
     private final CheckContext context;
+    private final StreamCheck streams;
     private final RequestTable requests;
     private final long verificationStartNanos;
     private final List<Fill> fills = new ArrayList<>();
@@ -22,8 +23,9 @@ final class FillCheck {
             .limit(Protocol.MAX_SITE_COUNT)
             .toList();
 
-    FillCheck(CheckContext context) {
+    FillCheck(CheckContext context, StreamCheck streams) {
         this.context = context;
+        this.streams = streams;
         requests = context.requests();
         verificationStartNanos = context.record().generators().stream()
                 .mapToLong(generator -> generator.verification().startNanos())
@@ -71,12 +73,10 @@ final class FillCheck {
     boolean checkDelivery(Fill fill) {
         if (fill.inHistory) {
             if (fill.acceptedNanos == Outcomes.NEVER && context.isFullyObserved(fill.orderIndex)) {
-                context.addViolation(
-                        ViolationKind.UNREPORTED_FILL, fill.orderIndex, "the trader never received " + fill);
+                addUnreportedFill(fill.orderIndex, fill);
             }
             if (fill.dealerSites == 0 && context.isFullyObserved(fill.postingIndex)) {
-                context.addViolation(
-                        ViolationKind.UNREPORTED_FILL, fill.postingIndex, "the dealer never received " + fill);
+                addUnreportedFill(fill.postingIndex, fill);
             }
             return true;
         }
@@ -88,6 +88,11 @@ final class FillCheck {
                             (fill.confirmed ? "confirmed " : "accepted ") + fill + " is not in the history");
         }
         return mustSurvive;
+    }
+
+    private void addUnreportedFill(int requestIndex, Fill fill) {
+        String problem = streams.hasPassedFill(requestIndex, fill) ? "skipped " : "ended before ";
+        context.addViolation(ViolationKind.UNREPORTED_FILL, requestIndex, "the account's reports " + problem + fill);
     }
 
     private boolean isValidMatch(Fill fill, Response response) {

@@ -28,7 +28,7 @@ final class ShardChecker {
         this.context = context;
         requests = context.requests();
         streams = new StreamCheck(context);
-        fills = new FillCheck(context);
+        fills = new FillCheck(context, streams);
         orders = new OrderCheck(context);
         cancels = new CancelCheck(context);
         requestIndexes.forEachInt(index -> {

@@ -4,6 +4,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.record.GeneratorRecord;
 import dev.mulberry.testbed.record.Observations.AppliedFault;
+import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.RunRecord;
 import java.util.ArrayDeque;
@@ -84,9 +85,20 @@ final class StreamCheck {
         }
     }
 
+    /** Returns whether the connection that sent the request received a later event of the fill's origin log. */
+    boolean hasPassedFill(int requestIndex, Fill fill) {
+        RequestTable requests = context.requests();
+        return getStream(requests.getAccount(requestIndex), requests.getSite(requestIndex), fill.origin).lastPosition
+                > fill.position;
+    }
+
     private Stream getStream(Response response) {
-        int connection = response.account * Protocol.MAX_SITE_COUNT + response.site;
-        return streams.computeIfAbsent(connection * Protocol.MAX_SITE_COUNT + response.origin, _ -> new Stream());
+        return getStream(response.account, response.site, response.origin);
+    }
+
+    private Stream getStream(int account, int site, int origin) {
+        int connection = account * Protocol.MAX_SITE_COUNT + site;
+        return streams.computeIfAbsent(connection * Protocol.MAX_SITE_COUNT + origin, _ -> new Stream());
     }
 
     private String describeReport(Response report) {

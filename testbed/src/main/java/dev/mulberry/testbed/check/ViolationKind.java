@@ -30,6 +30,6 @@ public enum ViolationKind {
     REFUSED_CANCEL,
     /** An event's timestamp is further ahead than any legal clock can be. */
     FUTURE_TIMESTAMP,
-    /** A node exited, or a site stayed unavailable, although no fault explains it. */
+    /** A node exited, a session ended or a site stayed unavailable, although no fault explains it. */
     CLUSTER_FAILURE
 }

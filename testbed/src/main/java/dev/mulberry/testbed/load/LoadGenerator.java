@@ -128,6 +128,14 @@ public final class LoadGenerator implements AutoCloseable {
         SILENCE_WAIT.waitUntilZero(() -> 1 + progress.getResponseCount());
     }
 
+    /** Describes the sessions that the client library ended for good. */
+    public List<String> getSessionFailures() {
+        return loops.stream()
+                .flatMap(loop -> loop.getSessionFailures().stream())
+                .distinct()
+                .toList();
+    }
+
     /** Returns the recorded responses, which the caller then owns. Call {@link #close} first. */
     public List<ResponseLog> getResponseLogs() {
         return loops.stream().map(LoadLoop::getResponseLog).toList();

@@ -13,7 +13,9 @@ import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.VenueMapping;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -40,6 +42,7 @@ final class LoadLoop {
     private final IntArrayList requestIndexes = new IntArrayList();
     private final ResponseLog responseLog = new ResponseLog();
     private final Response reusedResponse = new Response();
+    private final Set<String> sessionFailures = ConcurrentHashMap.newKeySet();
     private volatile int sentCount;
     private volatile boolean timed;
     private volatile boolean stopped;
@@ -97,6 +100,14 @@ final class LoadLoop {
     /** Ignores the rejections that the client library makes up for open requests when it is closed. */
     void stopRecording() {
         stopped = true;
+    }
+
+    void recordSessionFailure(String description) {
+        sessionFailures.add(description);
+    }
+
+    Set<String> getSessionFailures() {
+        return sessionFailures;
     }
 
     void recordResponse(Response response) {

@@ -1,5 +1,6 @@
 package dev.mulberry.testbed.load;
 
+import dev.mulberry.client.model.Cursor;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.testbed.record.RequestIndex;
@@ -47,6 +48,7 @@ public final class LoadProgress {
     private final LongAdder intervalRejectedCount = new LongAdder();
     private final Recorder intervalLatencyMicros = new Recorder(2);
     private volatile long openNanos;
+    private volatile List<Cursor> historyEnds = List.of();
 
     LoadProgress(Schedule schedule) {
         requests = schedule.requests();
@@ -70,6 +72,11 @@ public final class LoadProgress {
 
     public long countWithoutOutcome(IntPredicate includedSites) {
         return sumSites(includedSites, SiteCounts::withoutOutcome);
+    }
+
+    /** Stops counting fills beyond each shard's cursor, so that late ones cannot make up for undelivered ones. */
+    public void limitFillReports(List<Cursor> ends) {
+        historyEnds = ends;
     }
 
     /** Returns the number of fill reports received on the connection that sent the order or posting. */
@@ -133,7 +140,10 @@ public final class LoadProgress {
             return;
         }
         if (response.type == ReportType.FILL) {
-            sites.get(response.site).fillReports().increment();
+            if (historyEnds.isEmpty()
+                    || response.position <= historyEnds.get(response.shard).getPosition(response.origin)) {
+                sites.get(response.site).fillReports().increment();
+            }
             intervalFillCount.add(response.maker ? 0 : 1);
         } else if (response.type == ReportType.REJECTED) {
             intervalRejectedCount.increment();

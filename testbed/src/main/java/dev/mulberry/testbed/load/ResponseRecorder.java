@@ -1,13 +1,16 @@
 package dev.mulberry.testbed.load;
 
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportFlagsDecoder;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.venue.VenueMapping;
+import org.jspecify.annotations.Nullable;
 
 /** Translates everything that one session receives into {@link Response} rows, without allocating. */
 final class ResponseRecorder implements SessionListener {
@@ -66,6 +69,14 @@ final class ResponseRecorder implements SessionListener {
         response.reason = reason;
         response.requestId = mapping.toScheduleId(request.requestId());
         loop.recordResponse(response);
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        if (cause != null) {
+            loop.recordSessionFailure(
+                    "a session at site " + Protocol.formatSite(site) + " ended: " + cause.getMessage());
+        }
     }
 
     private Response beginResponse(Response.Kind kind) {

@@ -130,9 +130,13 @@ public final class HistoryReader {
         maxLogicalCounter.accumulate(event.timestamp() & LOGICAL_COUNTER_MASK);
         if (event.type().equals("FILL")) {
             fills.appendResponse(parseEvent(event));
-        } else if (event.type().equals("TRANSFER")) {
-            transferCount.increment();
-            hotTransferCount.add(parseEvent(event).instrument == hotInstrument ? 1 : 0);
+        } else if (event.type().equals("TRANSFER") || event.type().equals("RELEASE")) {
+            Response movement = parseEvent(event);
+            // A release from the reserve is a transfer only if its recipient is another site.
+            if (movement.site != movement.origin) {
+                transferCount.increment();
+                hotTransferCount.add(movement.instrument == hotInstrument ? 1 : 0);
+            }
         }
     }
 
@@ -155,6 +159,7 @@ public final class HistoryReader {
                     case "posting_account_id" ->
                         fill.counterpartyAccount = mapping.getAccountIndex(parser.getLongValue());
                     case "posting_request_id" -> fill.otherRequestId = mapping.toScheduleId(parser.getLongValue());
+                    case "site" -> fill.site = parser.getIntValue();
                     case "price" -> fill.price = parser.getLongValue();
                     case "quantity" -> fill.quantity = parser.getLongValue();
                     default -> parser.skipChildren();
