@@ -3,12 +3,15 @@ package dev.mulberry.simulator.check;
 import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.runtime.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +26,12 @@ public final class CommittedLogs {
     /** The running hash covers the whole prefix, so this identifies an event without knowing its incarnation. */
     private record Prefix(int shard, int origin, long index, long runningHash) {}
 
+    private record LogKey(int shard, int origin) {}
+
     private final Map<Prefix, CommittedEvent> eventsByPrefix = new HashMap<>();
     private final Map<EventId, CommittedEvent> eventsById = new LinkedHashMap<>();
+    private final Map<Integer, List<CommittedEvent>> eventsByAccount = new HashMap<>();
+    private final Map<LogKey, List<CommittedEvent>> eventsByLog = new HashMap<>();
     private final Set<EventId> importedIds = new HashSet<>();
     private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
 
@@ -56,6 +63,17 @@ public final class CommittedLogs {
         return lostIncarnationCounts[site];
     }
 
+    List<CommittedEvent> getAccountEvents(int accountId) {
+        return eventsByAccount.getOrDefault(accountId, List.of());
+    }
+
+    /** Returns an origin log as every site must hold it in the end. */
+    List<CommittedEvent> getSurvivingLog(int shard, int origin) {
+        return eventsByLog.getOrDefault(new LogKey(shard, origin), List.of()).stream()
+                .filter(this::mustSurvive)
+                .toList();
+    }
+
     @Nullable
     CommittedEvent findEvent(EventId id) {
         return eventsById.get(id);
@@ -76,5 +94,16 @@ public final class CommittedLogs {
         CommittedEvent previous = eventsById.put(id, event);
         require(previous == null, "committed event was replaced: first %s, then %s", previous, event);
         eventsByPrefix.put(new Prefix(id.shard(), id.origin(), event.getIndex(), event.runningHash()), event);
+        eventsByLog
+                .computeIfAbsent(new LogKey(id.shard(), id.origin()), _ -> new ArrayList<>())
+                .add(event);
+        for (int accountId :
+                new int[] {event.event().getAccountId(), event.event().getPostingAccountId()}) {
+            if (accountId != Event.NO_ID) {
+                eventsByAccount
+                        .computeIfAbsent(accountId, _ -> new ArrayList<>())
+                        .add(event);
+            }
+        }
     }
 }

@@ -10,19 +10,24 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Compares the replicas and clients of a healed, idle cluster with the committed logs. */
 public final class ConvergenceChecker {
     private static final int PAGE_BYTES = 1 << 20;
+
+    private record ExpectedLog(Shard replica, int origin, List<CommittedEvent> events) {}
 
     private final Checkers checkers;
     private final CommittedLogs logs;
@@ -69,16 +74,9 @@ public final class ConvergenceChecker {
 
     /** Starts to read back every replica's history, comparing each event. See {@link #isHistoryChecked}. */
     public void startHistoryCheck() {
-        for (Shard replica : getReplicas()) {
-            for (int origin = 0; origin < settings.getSiteCount(); origin++) {
-                OriginLog log = replica.getHistory().getLog(origin);
-                pendingReadCount++;
-                checkHistoryFrom(
-                        log.getStartPosition().index() + 1,
-                        replica,
-                        log,
-                        getSurvivingLog(replica.getShardId(), origin));
-            }
+        for (ExpectedLog expected : listExpectedLogs()) {
+            pendingReadCount++;
+            checkHistoryFrom(1, expected);
         }
     }
 
@@ -120,22 +118,13 @@ public final class ConvergenceChecker {
     }
 
     private Optional<String> findLaggingReplica() {
-        Map<List<Integer>, CommittedEvent> lastEventsByLog = new LinkedHashMap<>();
-        logs.getEvents().stream()
-                .filter(logs::mustSurvive)
-                .forEach(event -> lastEventsByLog.put(
-                        List.of(event.id().shard(), event.id().origin()), event));
-        for (Shard replica : getReplicas()) {
-            for (CommittedEvent last : lastEventsByLog.values()) {
-                int origin = last.id().origin();
-                if (last.id().shard() == replica.getShardId()
-                        && replica.getEngine().getRunningHash(origin) != last.runningHash()) {
-                    return Optional.of(describeReplica(replica) + " is at index "
-                            + replica.getEngine().getLastIndex(origin) + ", expected " + last);
-                }
-            }
-        }
-        return Optional.empty();
+        return listExpectedLogs().stream()
+                .filter(log -> !log.events.isEmpty()
+                        && log.replica.getEngine().getRunningHash(log.origin)
+                                != log.events.getLast().runningHash())
+                .findFirst()
+                .map(log -> describeReplica(log.replica) + " is at index "
+                        + log.replica.getEngine().getLastIndex(log.origin) + ", expected " + log.events.getLast());
     }
 
     private Optional<String> findMissingDelivery() {
@@ -160,31 +149,44 @@ public final class ConvergenceChecker {
         }
     }
 
-    private void checkHistoryFrom(long fromIndex, Shard replica, OriginLog log, List<CommittedEvent> expected) {
-        if (fromIndex > expected.size()) {
+    private void checkHistoryFrom(long fromIndex, ExpectedLog expected) {
+        List<CommittedEvent> events = expected.events.subList((int) fromIndex - 1, expected.events.size());
+        if (events.isEmpty()) {
             pendingReadCount--;
             return;
         }
-        log.read(HistoryQuery.ofRange(fromIndex, expected.size(), PAGE_BYTES), page -> {
-            String description = describeReplica(replica);
-            require(page.getEventCount() > 0, "history of %s lacks %s", description, expected.get((int) fromIndex - 1));
+        OriginLog log = expected.replica.getHistory().getLog(expected.origin);
+        log.read(HistoryQuery.ofRange(fromIndex, expected.events.size(), PAGE_BYTES), page -> {
+            if (page.getStatus() == HistoryPage.Status.EXPIRED && settings.hasRetention()) {
+                checkHistoryFrom(log.getStartPosition().index() + 1, expected);
+                return;
+            }
+            String description = describeReplica(expected.replica);
+            require(page.getEventCount() > 0, "history of %s lacks %s", description, events.getFirst());
             for (int row = 0; row < page.getEventCount(); row++) {
-                CommittedEvent event = expected.get((int) fromIndex - 1 + row);
                 require(
-                        page.getEvent(row).getRunningHash() == event.runningHash(),
+                        page.getEvent(row).getRunningHash() == events.get(row).runningHash(),
                         "history of %s differs at %s",
                         description,
-                        event);
+                        events.get(row));
             }
-            checkHistoryFrom(page.getNextIndex(), replica, log, expected);
+            checkHistoryFrom(page.getNextIndex(), expected);
         });
     }
 
-    private List<CommittedEvent> getSurvivingLog(int shard, int origin) {
-        return logs.getEvents().stream()
-                .filter(event ->
-                        event.id().shard() == shard && event.id().origin() == origin && logs.mustSurvive(event))
-                .toList();
+    private List<ExpectedLog> listExpectedLogs() {
+        List<ExpectedLog> expectedLogs = new ArrayList<>();
+        getReplicas().stream()
+                .collect(Collectors.groupingBy(Shard::getShardId, TreeMap::new, Collectors.toList()))
+                .forEach((shardId, replicas) -> {
+                    for (int origin = 0; origin < settings.getSiteCount(); origin++) {
+                        List<CommittedEvent> events = logs.getSurvivingLog(shardId, origin);
+                        for (Shard replica : replicas) {
+                            expectedLogs.add(new ExpectedLog(replica, origin, events));
+                        }
+                    }
+                });
+        return expectedLogs;
     }
 
     private List<Shard> getReplicas() {

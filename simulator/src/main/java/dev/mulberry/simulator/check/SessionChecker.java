@@ -104,8 +104,8 @@ public final class SessionChecker implements SessionListener {
         recorder.recordOccurrence("client.history_reads", accountId, page.nextCursor());
         List<EventId> actual =
                 page.events().stream().map(HistoryPage.Event::eventId).toList();
-        List<EventId> expected = logs.getEvents().stream()
-                .filter(committed -> committed.id().shard() == shard && isOwn(committed.event()))
+        List<EventId> expected = logs.getAccountEvents(accountId).stream()
+                .filter(committed -> committed.id().shard() == shard)
                 .filter(committed -> logs.mustSurvive(committed) || actual.contains(committed.id()))
                 .sorted(Comparator.<CommittedEvent>comparingLong(
                                 committed -> committed.event().getTimestamp())
@@ -227,9 +227,9 @@ public final class SessionChecker implements SessionListener {
                 return Optional.of("no final answer to " + tracked);
             }
         }
-        for (CommittedEvent committed : logs.getEvents()) {
+        for (CommittedEvent committed : logs.getAccountEvents(accountId)) {
             Event event = committed.event();
-            if (isOwn(event) && REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
+            if (REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
                 if (!reportedIds.contains(committed.id())) {
                     return Optional.of("no report to account " + accountId + " of " + committed);
                 }
@@ -276,10 +276,6 @@ public final class SessionChecker implements SessionListener {
         reportedPositions[id.shard()][id.origin()] = id.position();
         reportedIds.add(id);
         recordSeen(id);
-    }
-
-    private boolean isOwn(Event event) {
-        return event.getAccountId() == accountId || event.getPostingAccountId() == accountId;
     }
 
     private void recordSeen(EventId id) {

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one event loop. It polls only after input, a wake-up or the deadline, so a missing wake-up in the node
@@ -28,6 +29,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private final int address;
     private final BackgroundExecutor backgroundExecutor;
     private final BackgroundExecutor snapshotExecutor;
+    private @Nullable Loop loop;
     private boolean isWakePending;
     private long deadlineNanos = Loop.NO_DEADLINE;
     /** The time of the scheduled timer. A later deadline reuses it, which keeps the event queue short. */
@@ -94,7 +96,10 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     Loop getLoop() {
-        return process.getNode().getLoop(address);
+        if (loop == null) {
+            loop = process.getNode().getLoop(address);
+        }
+        return loop;
     }
 
     private void runIteration() {

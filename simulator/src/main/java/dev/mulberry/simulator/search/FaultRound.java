@@ -16,7 +16,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
     void runRound() {
         RandomGenerator random = choices.getRandom();
         // The long rounds outlast the delay before replicas are moved.
-        Duration phaseDuration = Duration.ofSeconds(random.nextInt(6) == 0 ? 10 : 4);
+        Duration phaseDuration = Duration.ofSeconds(random.nextInt(8) == 0 ? 10 : random.nextInt(2, 5));
         DiskFaults diskFaults = new DiskFaults(simulation, choices);
         OperatorFaults operatorFaults = new OperatorFaults(simulation, choices);
         workload.start();
@@ -52,7 +52,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
     }
 
     private Fault sendBurst() {
-        workload.sendBurst(choices.getRandom().nextInt(MAX_BURST_REQUEST_COUNT));
+        workload.sendBurst(MAX_BURST_REQUEST_COUNT >> choices.getRandom().nextInt(8));
         return FaultKind.INSTANTANEOUS;
     }
 }
