@@ -1,0 +1,36 @@
+# The load generator and the checker
+
+## Problem
+
+The headline figure is a p99 of a few milliseconds, measured on the host that also runs nine nodes. The generator must
+send 210,000 requests/s over 9,400 TLS sessions and keep every answer, without its own collector, compiler or disk
+writes appearing as the venue's latency. All figures below come from a 32-core VM that other jobs were loading heavily.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Which postings do open-loop dealers update? | Follow the venue's answers; pick blindly; follow a model | A zero-latency central book inside the workload. Answers would close the loop and make runs incomparable. Blind picks would mostly hit sold-out postings of the hot instrument, and rejections are cheap |
+| When are requests generated? | During the run; before it | Before it, while the cluster starts. It costs about 2 µs per request (23 to 30 s for 13.1 million), too much for the send path |
+| Where is the record? | Heap; mapped files; native memory | Pre-touched native memory. Mapped files would be written back to the disk that the nodes fsync on |
+| Who paces? | A pacer thread; each event loop | Each event loop, on its own timer, so a request needs no cross-thread wake-up |
+| Generator warm-up | A mock gateway; the measured cluster; a throwaway cluster | Three throwaway one-node sites. A mock is a second protocol implementation, and the measured cluster must open cold |
+| Oversell check | Totals at the end; timestamp order | Timestamp order per posting. Totals miss an oversell that a later increase covers |
+| Proof that fills survive | Compare log positions; read the history | Read all of it through the public query, in ranges spread over the sites. A position says nothing about the event stored there |
+
+## Wrong guesses
+
+- **One thread per 40,000 requests/s.** With 9,400 sessions, two threads sent 27,000 requests/s: about 60 µs each, 38% of
+  it in system calls. Pacing and recording were 6%. The default is now a thread per 10,000 requests/s, up to a quarter
+  of the cores beside a local cluster.
+- **512 requests per timer.** A loop that fell behind never had two requests of one session to put in one write, so
+  it could not catch up. The limit is now 16,384. This, the thread count and a new TLS path in the client changed
+  together, and the generator then sent 210,000 requests/s; their separate gains were not measured.
+- **Workload generation is bound by the collector.** It took 23 s with the serial collector and huge pages, 24 s with
+  the parallel one, 28 s with Shenandoah and 30 s with ZGC.
+- **One thread can apply all faults.** A `save-disk` delayed another node's `kill` by 585 ms. Each target now has its
+  own thread.
+- **The record is needed only with `--record`.** The first real violation came in a run without it: 8 fills of 1.3
+  million orders never reached their dealers. The likely cause was a gateway that discarded deferred output when it
+  shrank an idle session's buffer. A failed run now always keeps its record, and the message says whether the reports
+  skipped the fill or ended before it.
