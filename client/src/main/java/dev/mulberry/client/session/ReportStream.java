@@ -103,10 +103,18 @@ final class ReportStream {
             incompleteEvents.remove(new EventId(report.shard(), report.origin(), position));
         }
         cursors.advanceDelivered(report.shard(), report.origin(), position);
-        if (!report.flags().maker()) {
+        if (isAnswerToRequest()) {
             requests.onReport(report.requestId(), report.flags().terminal());
         }
         return true;
+    }
+
+    /** Returns false for what later happens to a posting, which is reported under the id of its post. */
+    private boolean isAnswerToRequest() {
+        return switch (report.reportType()) {
+            case SUSPENDED, RESUMED, IN_DOUBT -> false;
+            default -> !report.flags().maker();
+        };
     }
 
     private void confirmThrough(int shard, int origin, long position) {

@@ -42,6 +42,14 @@ public final class ResumeToken {
         return new ResumeToken(startedShardMask, positions);
     }
 
+    /**
+     * Returns a token that replays the whole history of each shard whose stream had not started when this one was taken.
+     * Use it if requests were sent after the token was stored: such a shard would otherwise start at the present.
+     */
+    public ResumeToken withUnstartedShardsReplayed() {
+        return new ResumeToken(BEGINNING.startedShardMask, positions);
+    }
+
     Cursors createCursors() {
         return new Cursors(startedShardMask, positions.clone());
     }

@@ -157,7 +157,7 @@ public final class SessionCore {
                 SubscribeReportsEncoder subscription = writer.beginFrame(new SubscribeReportsEncoder())
                         .cancelOnDisconnectMillis(
                                 (int) options.getCancelOnDisconnect().toMillis())
-                        .dropCopy(Protocol.encodeBoolean(options.isDropCopy()));
+                        .dropCopy(Protocol.encodeBoolean(newLogon.role() == AccountRole.OPERATOR));
                 cursors.encodeSubscription(subscription, newLogon.shardCount());
                 writer.endFrame(subscription);
             }

@@ -37,7 +37,7 @@ public final class SessionOptions {
         return copyWith(copy -> copy.cancelOnDisconnect = requireMillis("cancelOnDisconnect", delay));
     }
 
-    /** Receives the reports of every account. Operators only. */
+    /** Gives an operator the reports of every account. Any other account receives only its own in any case. */
     public SessionOptions withDropCopy() {
         return copyWith(copy -> copy.dropCopy = true);
     }
