@@ -5,7 +5,6 @@ import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.control.ReferenceData;
-import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,8 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say where to connect and as whom. A secret is never an argument, because other users can list those. */
@@ -22,15 +21,8 @@ final class ConnectionOptions {
     private static final String SECRET_VARIABLE = "MULBERRY_SECRET";
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(8);
 
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            defaultValue = "${env:MULBERRY_CONFIG:-.mulberry/cluster/cluster.toml}",
-            description = "The cluster file, also from MULBERRY_CONFIG. Default: ${DEFAULT-VALUE}.")
-    private Path clusterFile = Path.of("");
-
-    @Option(names = "--site", paramLabel = "SITE", description = "The site to connect to. Default: ${DEFAULT-VALUE}.")
-    private String siteName = "a";
+    @Mixin
+    private SiteSelection selection = new SiteSelection();
 
     @Option(
             names = "--account",
@@ -46,18 +38,15 @@ final class ConnectionOptions {
     private @Nullable Path secretFile;
 
     ClusterConfiguration readCluster() {
-        return ClusterConfiguration.read(clusterFile);
+        return selection.readCluster();
     }
 
     Session openSession(MulberryClient client, ClusterConfiguration cluster) throws IOException {
-        return openSession(client, cluster, NodeId.parseSiteName(siteName.toLowerCase(Locale.ROOT)));
+        return openSession(client, cluster, selection.getSite());
     }
 
     Session openSession(MulberryClient client, ClusterConfiguration cluster, int site) throws IOException {
-        List<InetSocketAddress> addresses = cluster.getClientAddresses(site);
-        if (addresses.isEmpty()) {
-            throw new IllegalArgumentException(cluster.file() + " has no site " + NodeId.formatSiteName(site));
-        }
+        List<InetSocketAddress> addresses = SiteSelection.getAddresses(cluster, site);
         return client.connect(
                         addresses,
                         SessionOptions.of(account, readSecret(cluster)).withConnectTimeout(CONNECT_TIMEOUT))

@@ -1,0 +1,73 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.fix.FixGateway;
+import dev.mulberry.fix.FixSettings;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a FIX gateway until it is stopped. */
+@Command(name = "fix", description = "Run a FIX 4.4 gateway for one site.")
+final class FixCommand implements Callable<Integer> {
+    @Mixin
+    private SiteSelection site = new SiteSelection();
+
+    @Option(names = "--host", description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--port", description = "0 picks a free port. Default: ${DEFAULT-VALUE}.")
+    private int port = 9878;
+
+    @Option(
+            names = "--certificate",
+            required = true,
+            paramLabel = "FILE",
+            description = "The PEM certificate chain that FIX clients see.")
+    private Path certificateFile = Path.of("");
+
+    @Option(names = "--key", required = true, paramLabel = "FILE", description = "Its PKCS#8 private key.")
+    private Path keyFile = Path.of("");
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds sequence numbers, sent messages and orders.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(
+            names = "--cancel-on-disconnect-ms",
+            paramLabel = "MS",
+            description = "Cancel all that an account has after so long without a session. Default: never.")
+    private int cancelOnDisconnectMillis;
+
+    @Override
+    public Integer call() throws IOException {
+        if (cancelOnDisconnectMillis < 0) {
+            throw new IllegalArgumentException(
+                    "--cancel-on-disconnect-ms must not be negative: " + cancelOnDisconnectMillis);
+        }
+        ClusterConfiguration cluster = site.readCluster();
+        FixSettings settings = new FixSettings(
+                new InetSocketAddress(host, port),
+                certificateFile,
+                keyFile,
+                dataDirectory,
+                cluster.getAuthorityCertificateFile(),
+                SiteSelection.getAddresses(cluster, site.getSite()),
+                Duration.ofMillis(cancelOnDisconnectMillis));
+        try (FixGateway gateway = FixGateway.start(settings)) {
+            System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"
+                    + gateway.getListenAddress().getPort());
+            gateway.awaitFailure();
+        }
+        return ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.mulberry.cli;
+
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Option;
+
+/** The options that name a cluster and one of its sites. */
+final class SiteSelection {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            defaultValue = "${env:MULBERRY_CONFIG:-.mulberry/cluster/cluster.toml}",
+            description = "The cluster file, also from MULBERRY_CONFIG. Default: ${DEFAULT-VALUE}.")
+    private Path clusterFile = Path.of("");
+
+    @Option(names = "--site", paramLabel = "SITE", description = "The site to connect to. Default: ${DEFAULT-VALUE}.")
+    private String siteName = "a";
+
+    ClusterConfiguration readCluster() {
+        return ClusterConfiguration.read(clusterFile);
+    }
+
+    int getSite() {
+        return NodeId.parseSiteName(siteName.toLowerCase(Locale.ROOT));
+    }
+
+    static List<InetSocketAddress> getAddresses(ClusterConfiguration cluster, int site) {
+        List<InetSocketAddress> addresses = cluster.getClientAddresses(site);
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException(cluster.file() + " has no site " + NodeId.formatSiteName(site));
+        }
+        return addresses;
+    }
+}

@@ -1,0 +1,248 @@
+package dev.mulberry.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.Reason;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.FieldMap;
+import quickfix.FixVersions;
+import quickfix.Message;
+import quickfix.MessageUtils;
+import quickfix.Responder;
+import quickfix.SessionID;
+import quickfix.field.BeginString;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.Password;
+import quickfix.field.SenderCompID;
+import quickfix.field.SenderSubID;
+import quickfix.field.SendingTime;
+import quickfix.field.Symbol;
+import quickfix.field.TargetCompID;
+import quickfix.field.Text;
+import quickfix.field.Username;
+
+/** One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class FixConnection extends SimpleChannelInboundHandler<String> implements Responder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FixConnection.class);
+    private static final String GATEWAY_COMP_ID = "MULBERRY";
+    private static final String DROP_COPY_SUB_ID = "DROPCOPY";
+    private static final int LOGON_TIMEOUT_SECONDS = 15;
+    private static final Duration VENUE_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final int TOKEN_INTERVAL_SECONDS = 10;
+    private static final long MAX_UNSENT_BYTES = 64L << 20;
+
+    private final GatewayContext context;
+    private final Channel channel;
+    private final StepQueue steps;
+    private final Future<?> timer;
+    private final StringBuilder uncommittedOutput = new StringBuilder();
+    private @Nullable SessionID sessionId;
+    private @Nullable VenueBridge bridge;
+    private @Nullable SessionLayer session;
+    private int ageSeconds;
+    private boolean disconnected;
+
+    FixConnection(GatewayContext context, Channel channel) {
+        this.context = context;
+        this.channel = channel;
+        this.steps = new StepQueue(
+                channel.eventLoop(),
+                context.commit(),
+                () -> logOut(Reason.OVERLOADED + ": too many messages are queued; log on again to continue"));
+        this.timer = channel.eventLoop()
+                .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
+        if (sessionId == null) {
+            context.commit().runStep(() -> authenticateClient(text));
+        } else if (bridge != null) {
+            String symbol = readField(text, Symbol.FIELD);
+            CompletableFuture<Session> venueSession = bridge.getVenueSession();
+            steps.addStep(
+                    () -> symbol.isEmpty()
+                            ? venueSession
+                            : venueSession.thenCompose(venue -> venue.findInstrument(symbol)),
+                    () -> receiveMessage(text));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) {
+        context.commit().runStep(this::disconnect);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        // The message of a TLS failure can hold a dump of plain text, such as a Logon sent without TLS.
+        String reason = cause instanceof CorruptedFrameException
+                ? String.valueOf(cause.getMessage())
+                : Objects.requireNonNullElse(cause.getCause(), cause).getClass().getSimpleName();
+        context.commit().runStep(() -> logOut(reason));
+    }
+
+    @Override
+    public boolean send(String message) {
+        if (uncommittedOutput.isEmpty()) {
+            context.commit().deferOutput(this::flushOutput);
+        }
+        uncommittedOutput.append(message);
+        return true;
+    }
+
+    @Override
+    public void disconnect() {
+        if (disconnected) {
+            return;
+        }
+        disconnected = true;
+        steps.close();
+        timer.cancel(false);
+        context.connections().remove(sessionId, this);
+        if (session != null) {
+            session.unregisterSession();
+        }
+        if (bridge != null) {
+            context.commit().deferOutput(bridge::close);
+        }
+        context.commit().deferOutput(channel::close);
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return String.valueOf(channel.remoteAddress());
+    }
+
+    private void authenticateClient(String logon) {
+        String account = readField(logon, SenderCompID.FIELD);
+        String username = readField(logon, Username.FIELD);
+        boolean dropCopy = readField(logon, SenderSubID.FIELD).equals(DROP_COPY_SUB_ID);
+        SessionID id = new SessionID(
+                FixVersions.BEGINSTRING_FIX44, GATEWAY_COMP_ID, "", account, dropCopy ? DROP_COPY_SUB_ID : "");
+        sessionId = id;
+        if (!MessageUtils.isLogon(logon)
+                || !readField(logon, TargetCompID.FIELD).equals(GATEWAY_COMP_ID)
+                || !(username.isEmpty() || username.equals(account))) {
+            logOut(Reason.PROTOCOL_VIOLATION + ": expected a Logon with TargetCompID " + GATEWAY_COMP_ID
+                    + ", and the account as SenderCompID and Username");
+            return;
+        }
+        SessionOptions options =
+                SessionOptions.of(account, readField(logon, Password.FIELD)).withConnectTimeout(VENUE_CONNECT_TIMEOUT);
+        if (dropCopy) {
+            options = options.withDropCopy();
+        } else if (!context.settings().cancelOnDisconnect().isZero()) {
+            options = options.withCancelOnDisconnect(context.settings().cancelOnDisconnect());
+        }
+        // Queued before the venue session exists, so that the logon precedes every report.
+        CompletableFuture<VenueBridge> created = new CompletableFuture<>();
+        steps.addStep(
+                () -> created.thenCompose(VenueBridge::getVenueSession),
+                () -> completeLogon(id, created.join(), logon));
+        bridge = new VenueBridge(context, id.toString(), options, steps, this::logOut);
+        created.complete(bridge);
+    }
+
+    private void completeLogon(SessionID id, VenueBridge venue, String logon) {
+        if (venue.getVenueSession().isCompletedExceptionally()) {
+            // The detail names nodes, which an unauthenticated client should not learn.
+            logOut((venue.getVenueSession().exceptionNow() instanceof MulberryException failure
+                            ? failure.getReason()
+                            : Reason.UNAVAILABLE)
+                    .name());
+            return;
+        }
+        FixConnection previous = context.connections().put(id, this);
+        if (previous != null) {
+            previous.logOut("the session has logged on through another connection");
+        }
+        SessionLayer layer = new SessionLayer(
+                id, id.getTargetSubID().isEmpty() ? RequestTranslator.MESSAGE_TYPES : Set.of(), venue.getStore(), this);
+        session = layer;
+        layer.receiveMessage(logon);
+        if (layer.isLoggedOn()) {
+            venue.start(layer::sendMessage);
+        } else {
+            disconnect();
+        }
+    }
+
+    private void receiveMessage(String text) {
+        Objects.requireNonNull(session).receiveMessage(text).forEach(Objects.requireNonNull(bridge)::onMessage);
+    }
+
+    private void runTimers() {
+        ageSeconds++;
+        if (session != null && bridge != null) {
+            session.runTimers();
+            if (ageSeconds % TOKEN_INTERVAL_SECONDS == 1) {
+                bridge.saveResumeToken();
+            }
+        } else if (ageSeconds >= LOGON_TIMEOUT_SECONDS) {
+            logOut("no logon within " + LOGON_TIMEOUT_SECONDS + " s");
+        }
+    }
+
+    private void logOut(String reason) {
+        if (disconnected) {
+            return;
+        }
+        if (session != null) {
+            session.logOut(reason);
+        } else {
+            LOGGER.info("Refused {}: {}", getRemoteAddress(), reason);
+            if (sessionId != null) {
+                send(formatRefusal(sessionId, reason));
+            }
+        }
+        disconnect();
+    }
+
+    /** Formats a Logout outside any session, so that an unauthenticated client cannot use up a sequence number. */
+    private static String formatRefusal(SessionID id, String reason) {
+        Message logout =
+                OutboundMessage.ofType(MsgType.LOGOUT).set(Text.FIELD, reason).message();
+        FieldMap header = logout.getHeader();
+        header.setString(BeginString.FIELD, id.getBeginString());
+        header.setString(SenderCompID.FIELD, id.getSenderCompID());
+        header.setString(TargetCompID.FIELD, id.getTargetCompID());
+        header.setInt(MsgSeqNum.FIELD, 1);
+        header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
+        return logout.toString();
+    }
+
+    private void flushOutput() {
+        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            LOGGER.info("Disconnecting {}: it has not read {} bytes", sessionId, MAX_UNSENT_BYTES);
+            channel.close();
+        } else {
+            channel.writeAndFlush(Unpooled.copiedBuffer(uncommittedOutput, ISO_8859_1));
+        }
+        uncommittedOutput.setLength(0);
+    }
+
+    private static String readField(String message, int tag) {
+        return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+    }
+}

@@ -1,0 +1,104 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.client.MulberryClient;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A FIX 4.4 acceptor for one site. One event loop owns every connection and the database; for more throughput, run several
+ * gateways and divide the accounts among them.
+ *
+ * <pre>
+ * socket - FixConnection - SessionLayer - RequestTranslator - VenueRequests - venue
+ *                                       \ ReportTranslator - VenueBridge ---/
+ * </pre>
+ *
+ * {@link GroupCommit} explains why a crash at any moment neither repeats an order nor loses a fill.
+ */
+public final class FixGateway implements AutoCloseable {
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final GatewayContext context;
+    private final ChannelFuture listening;
+
+    private FixGateway(FixSettings settings, SslContext sslContext, Database database) throws IOException {
+        GatewayContext shared = new GatewayContext(
+                settings,
+                MulberryClient.create(settings.authorityCertificateFile()),
+                database,
+                new GroupCommit(database, eventLoop),
+                new HashMap<>());
+        context = shared;
+        listening = new ServerBootstrap()
+                .group(eventLoop)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        sslContext.newHandler(channel.alloc()),
+                                        new FixFrameDecoder(),
+                                        new FixConnection(shared, channel));
+                    }
+                })
+                .bind(settings.listenAddress())
+                .awaitUninterruptibly();
+    }
+
+    /** Opens or creates the database, and starts to accept connections. */
+    public static FixGateway start(FixSettings settings) throws IOException {
+        SslContext sslContext = SslContextBuilder.forServer(
+                        settings.certificateFile().toFile(), settings.keyFile().toFile())
+                .protocols("TLSv1.3", "TLSv1.2")
+                .build();
+        Files.createDirectories(
+                settings.dataDirectory(),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        FixGateway gateway = new FixGateway(
+                settings, sslContext, new Database(settings.dataDirectory().resolve("sessions.db")));
+        if (!gateway.listening.isSuccess()) {
+            gateway.close();
+            Throwable cause = gateway.listening.cause();
+            throw new IOException("cannot listen on " + settings.listenAddress() + ": " + cause.getMessage(), cause);
+        }
+        return gateway;
+    }
+
+    public InetSocketAddress getListenAddress() {
+        return (InetSocketAddress) listening.channel().localAddress();
+    }
+
+    /** Blocks until the gateway fails, as on a disk error, and throws that failure. */
+    public void awaitFailure() {
+        context.commit().getTermination().join();
+    }
+
+    /** Stops as a crash would: it commits nothing more and sends no Logout. Recovery is the only start-up path. */
+    @Override
+    public void close() {
+        context.commit().getTermination().cancel(false);
+        context.client().close();
+        eventLoop
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .syncUninterruptibly();
+        context.database().close();
+    }
+}

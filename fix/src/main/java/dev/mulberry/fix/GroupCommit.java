@@ -1,0 +1,69 @@
+package dev.mulberry.fix;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds back every message to a client and every request to the venue until the state that produced it is on disk.
+ *
+ * <p>Sequence numbers, orders and report cursors share one transaction, which commits only between steps. A crash therefore
+ * returns the gateway to a state that is consistent with everything that anyone has received from it. All steps of one
+ * turn of the event loop share one fsync.
+ */
+final class GroupCommit {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommit.class);
+
+    private final Database database;
+    private final Executor eventLoop;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final List<Runnable> outputs = new ArrayList<>();
+    private boolean commitScheduled;
+
+    GroupCommit(Database database, Executor eventLoop) {
+        this.database = database;
+        this.eventLoop = eventLoop;
+    }
+
+    /** Returns a future that fails if a step or a commit does. Once it is done, nothing runs or commits. */
+    CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Runs an atomic change of state. One that throws may be incomplete, so it stops the gateway uncommitted. */
+    void runStep(Runnable step) {
+        runGuarded(step);
+        if (!commitScheduled && !termination.isDone()) {
+            commitScheduled = true;
+            eventLoop.execute(() -> runGuarded(this::commitSteps));
+        }
+    }
+
+    /** Runs {@code output} once the current step is durable. */
+    void deferOutput(Runnable output) {
+        outputs.add(output);
+    }
+
+    private void commitSteps() {
+        commitScheduled = false;
+        database.commit();
+        List<Runnable> released = List.copyOf(outputs);
+        outputs.clear();
+        released.forEach(Runnable::run);
+    }
+
+    private void runGuarded(Runnable action) {
+        if (termination.isDone()) {
+            return;
+        }
+        try {
+            action.run();
+        } catch (RuntimeException | Error e) {
+            LOGGER.error("The gateway stops without committing", e);
+            termination.completeExceptionally(e);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.fix.FixOrder.State;
+import dev.mulberry.fix.FixRequest.Kind;
+import dev.mulberry.fix.OrderStore.Fill;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejReason;
+import quickfix.field.ExecRestatementReason;
+import quickfix.field.ExecType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Text;
+
+/** Applies the venue's reports to one FIX session's orders, and tells the client. Each report arrives here once. */
+final class ReportTranslator {
+    private final OrderStore orders;
+    private final VenueRequests venue;
+    private final Consumer<OutboundMessage> output;
+
+    ReportTranslator(OrderStore orders, VenueRequests venue, Consumer<OutboundMessage> output) {
+        this.orders = orders;
+        this.venue = venue;
+        this.output = output;
+    }
+
+    /** Reports every fill, including those of orders that were placed through another session. */
+    void onFill(Report report, Instrument instrument) {
+        FixOrder order = findOrder(report.requestId())
+                .map(found -> orders.saveOrder(found.withFill(report.price(), report.quantity())))
+                .orElse(null);
+        orders.closeRequest(report.requestId());
+        Fill fill = new Fill(
+                report.eventId(),
+                report.accountId(),
+                order == null ? report.requestId() : order.id(),
+                order == null ? "" : order.clOrdId(),
+                instrument.symbol(),
+                report.side(),
+                report.price(),
+                report.quantity(),
+                report.timestamp());
+        if (venue.getLogon().siteCount() > 1) {
+            orders.addUnconfirmedFill(fill);
+        }
+        output.accept(Answers.describeFill(fill, order));
+    }
+
+    void onReport(Report report) {
+        FixOrder order = findOrder(report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
+                .orElse(null);
+        if (order == null) {
+            return;
+        }
+        // A mass cancel, an operator or another session also acts on orders; the client sees that as unsolicited.
+        FixRequest request = orders.findRequest(report.requestId())
+                .filter(found -> found.kind() != Kind.MASS_CANCEL)
+                .orElse(null);
+        if (request != null && report.type() != ReportType.CANCEL_PENDING) {
+            orders.closeRequest(request.id());
+        }
+        switch (report.type()) {
+            case POSTED, QUEUED, RESTING -> {
+                if (order.state() == State.PENDING_NEW) {
+                    output.accept(changeState(order, State.ACCEPTED, ExecType.NEW));
+                }
+            }
+            case EXPIRED ->
+                output.accept(
+                        changeState(order, State.CANCELLED, ExecType.CANCELED).set(Text.FIELD, report.reason()));
+            case REJECTED -> {
+                if (request != null) {
+                    rejectRequest(request, report.reason(), "");
+                }
+            }
+            case AMEND_PENDING -> {
+                State state = order.state() == State.ACCEPTED ? State.PENDING_REPLACE : order.state();
+                output.accept(nameRequest(changeState(order, state, ExecType.PENDING_REPLACE), request, order));
+            }
+            case AMENDED ->
+                reportReplacement(
+                        order,
+                        order.liveRequestId(),
+                        request,
+                        order.terms().withPriceAndQuantity(report.price(), report.quantity()));
+            case CANCEL_PENDING -> onCancelPending(order, request);
+            case CANCELLED -> onCancelled(report, order, request);
+            default ->
+                output.accept(Answers.describeOrder(order, ExecType.RESTATED)
+                        .set(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER)
+                        .set(Text.FIELD, describeRestatement(report)));
+        }
+    }
+
+    void onRejected(long requestId, Reason reason, String detail) {
+        FixRequest request = orders.findRequest(requestId).orElseThrow();
+        if (!orders.isRequestOpen(requestId)) {
+            // The replayed report stream has answered the copy that an earlier connection sent.
+            return;
+        }
+        boolean mayHaveRun = reason == Reason.OUTCOME_UNKNOWN || venue.wasResent(requestId);
+        if (mayHaveRun && request.createsOrder()) {
+            venue.withdrawOrder(request);
+        } else {
+            orders.closeRequest(requestId);
+            rejectRequest(request, mayHaveRun ? Reason.OUTCOME_UNKNOWN : reason, detail);
+        }
+    }
+
+    void onMassCancelAccepted(long requestId) {
+        orders.closeRequest(requestId);
+        answerMassCancel(orders.findRequest(requestId).orElseThrow(), null);
+    }
+
+    void onConfirmed(EventId lastConfirmed) {
+        orders.removeFillsThrough(lastConfirmed).forEach(fill -> output.accept(Answers.confirmFill(fill)));
+    }
+
+    /** Busts the fills that were lost with a site. An order that they had completed is not revived. */
+    void onHistoryLost(EventId lastSurvivor) {
+        long incarnationEnd = LogPosition.pack(LogPosition.getIncarnation(lastSurvivor.position()) + 1, 0);
+        for (Fill fill :
+                orders.removeFillsThrough(new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd))) {
+            Optional<FixOrder> corrected = orders.findOrder(fill.orderId())
+                    .map(order -> order.canFill() ? order : order.withState(State.CANCELLED))
+                    .map(order -> orders.saveOrder(order.withFill(fill.price(), -fill.quantity())));
+            output.accept(Answers.bustFill(fill, corrected.orElse(null)));
+        }
+    }
+
+    private void onCancelPending(FixOrder order, @Nullable FixRequest request) {
+        if (order.canFill()
+                && order.state() != State.PENDING_CANCEL
+                && (request == null || request.kind() != Kind.REPLACE)) {
+            output.accept(
+                    nameRequest(changeState(order, State.PENDING_CANCEL, ExecType.PENDING_CANCEL), request, order));
+        }
+    }
+
+    private void onCancelled(Report report, FixOrder order, @Nullable FixRequest request) {
+        boolean live = order.canFill() && report.targetRequestId() == order.liveRequestId();
+        boolean replace = request != null && request.kind() == Kind.REPLACE;
+        if (request != null && replace && live && order.state() == State.PENDING_REPLACE) {
+            placeReplacement(order, request);
+            return;
+        }
+        if (live) {
+            OutboundMessage answer = changeState(order, State.CANCELLED, ExecType.CANCELED)
+                    .set(Text.FIELD, report.reason() == Reason.NONE ? "" : report.reason());
+            output.accept(nameRequest(answer, replace ? null : request, order));
+        }
+        if (request != null && (replace || !live)) {
+            rejectRequest(request, Reason.TARGET_CLOSED, "");
+        }
+    }
+
+    /** The old order's fills are final now, so the new one asks for exactly what is left of the new total. */
+    private void placeReplacement(FixOrder order, FixRequest request) {
+        Terms terms = Objects.requireNonNull(request.terms());
+        long liveRequestId = terms.quantity() > order.filledQuantity()
+                ? venue.sendRequest(Kind.ORDER, "", order, terms.subtractFills(order.filledQuantity()))
+                : order.liveRequestId();
+        reportReplacement(
+                order,
+                liveRequestId,
+                request,
+                terms.withPriceAndQuantity(terms.price(), Math.max(terms.quantity(), order.filledQuantity())));
+    }
+
+    private void reportReplacement(FixOrder order, long liveRequestId, @Nullable FixRequest request, Terms terms) {
+        FixOrder replaced = orders.saveOrder(
+                order.withReplacement(liveRequestId, request == null ? order.clOrdId() : request.clOrdId(), terms));
+        output.accept(nameRequest(Answers.describeOrder(replaced, ExecType.REPLACED), request, order));
+    }
+
+    private void rejectRequest(FixRequest request, Reason reason, String detail) {
+        RequestRefusal refusal = new RequestRefusal(
+                reason == Reason.TARGET_CLOSED ? CxlRejReason.TOO_LATE_TO_CANCEL : RequestRefusal.OTHER,
+                reason,
+                detail);
+        if (request.kind() == Kind.MASS_CANCEL) {
+            answerMassCancel(request, refusal);
+            return;
+        }
+        FixOrder order = orders.findOrder(request.orderId()).orElse(null);
+        if (!request.createsOrder() && !request.clOrdId().isEmpty()) {
+            output.accept(Answers.rejectCancel(request.clOrdId(), order, request.kind() != Kind.CANCEL, refusal));
+        } else if (request.createsOrder()
+                && order != null
+                && order.canFill()
+                && order.liveRequestId() == request.id()) {
+            OutboundMessage answer = request.id() == order.id()
+                    ? changeState(order, State.REJECTED, ExecType.REJECTED)
+                            .set(OrdRejReason.FIELD, RequestRefusal.OTHER)
+                    : changeState(order, State.CANCELLED, ExecType.CANCELED);
+            output.accept(answer.set(Text.FIELD, refusal.getText()));
+        }
+    }
+
+    private void answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
+        output.accept(Answers.answerMassCancel(
+                request.clOrdId(), request.terms() == null ? Answers.ALL_ORDERS : Answers.ONE_SECURITY, refusal));
+    }
+
+    private OutboundMessage changeState(FixOrder order, State state, char execType) {
+        return Answers.describeOrder(orders.saveOrder(order.withState(state)), execType);
+    }
+
+    private Optional<FixOrder> findOrder(long requestId) {
+        return orders.findOrder(requestId)
+                .or(() -> orders.findRequest(requestId).flatMap(request -> orders.findOrder(request.orderId())));
+    }
+
+    /** Marks {@code answer} as the reply to the client's cancel or replace, if there was one. */
+    private static OutboundMessage nameRequest(
+            OutboundMessage answer, @Nullable FixRequest request, FixOrder previous) {
+        return request == null || request.clOrdId().isEmpty()
+                ? answer
+                : answer.set(ClOrdID.FIELD, request.clOrdId()).set(OrigClOrdID.FIELD, previous.clOrdId());
+    }
+
+    private static String describeRestatement(Report report) {
+        return report.type() + ": "
+                + (report.type() == ReportType.IN_DOUBT
+                        ? "quantity " + report.quantity()
+                        : "site " + Protocol.formatSite(report.eventId().origin()));
+    }
+}

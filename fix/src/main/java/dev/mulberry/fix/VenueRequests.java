@@ -1,0 +1,100 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.fix.FixRequest.Kind;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one FIX session's requests to the venue so that each runs at most once, across any crash. */
+final class VenueRequests {
+    /** After this long, an order that may never have reached the venue is cancelled instead of being placed late. */
+    private static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
+
+    private final Session venue;
+    private final OrderStore orders;
+    private final GroupCommit commit;
+    private final Set<Long> resentRequestIds = new HashSet<>();
+    private long lastRequestId;
+
+    VenueRequests(Session venue, OrderStore orders, GroupCommit commit) {
+        this.venue = venue;
+        this.orders = orders;
+        this.commit = commit;
+        this.lastRequestId = orders.readLastRequestId();
+    }
+
+    LogonDetails getLogon() {
+        return venue.getLogon();
+    }
+
+    void sendNewOrder(String clOrdId, Terms terms) {
+        long id = allocateRequestId();
+        orders.saveOrder(FixOrder.createPending(id, clOrdId, terms));
+        storeAndSend(new FixRequest(
+                id,
+                getLogon().role() == AccountRole.DEALER ? Kind.POST : Kind.ORDER,
+                clOrdId,
+                getLogon().getSite(),
+                id,
+                0,
+                terms));
+    }
+
+    /** Sends a request that concerns the existing {@code order}, and returns its id. */
+    long sendRequest(Kind kind, String clOrdId, FixOrder order, Terms terms) {
+        long id = allocateRequestId();
+        storeAndSend(new FixRequest(id, kind, clOrdId, getLogon().getSite(), order.id(), order.liveRequestId(), terms));
+        return id;
+    }
+
+    void sendMassCancel(String clOrdId, @Nullable Instrument instrument) {
+        Terms scope = instrument == null ? null : new Terms(instrument, Side.NULL_VAL, 0, 0, 0, TimeInForce.NULL_VAL);
+        storeAndSend(new FixRequest(
+                allocateRequestId(), Kind.MASS_CANCEL, clOrdId, getLogon().getSite(), 0, 0, scope));
+    }
+
+    /** Continues the requests that an earlier connection left without an answer. */
+    void resumeOpenRequests() {
+        long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
+        for (FixRequest request : orders.listOpenRequests()) {
+            if (request.createsOrder()
+                    && (request.id() < oldestResendableId
+                            || request.site() != getLogon().getSite())) {
+                withdrawOrder(request);
+            } else {
+                resentRequestIds.add(request.id());
+                commit.deferOutput(() -> venue.send(request.toVenueRequest()));
+            }
+        }
+    }
+
+    /** Returns whether a copy of the request from an earlier connection may have run, whatever this copy's fate. */
+    boolean wasResent(long requestId) {
+        return resentRequestIds.contains(requestId);
+    }
+
+    /** Settles an order whose outcome is unknown: its cancel reports any fills first, and prevents a late start. */
+    void withdrawOrder(FixRequest request) {
+        orders.closeRequest(request.id());
+        orders.findOrder(request.orderId()).ifPresent(order -> sendRequest(Kind.CANCEL, "", order, order.terms()));
+    }
+
+    private void storeAndSend(FixRequest request) {
+        orders.addRequest(request);
+        commit.deferOutput(() -> venue.send(request.toVenueRequest()));
+    }
+
+    /** The stored id keeps ids rising if the clock was set back during a restart. */
+    private long allocateRequestId() {
+        lastRequestId = Math.max(lastRequestId + 1, venue.nextRequestId());
+        return lastRequestId;
+    }
+}

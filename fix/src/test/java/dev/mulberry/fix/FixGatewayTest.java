@@ -1,0 +1,265 @@
+package dev.mulberry.fix;
+
+import static dev.mulberry.fix.FixClient.getField;
+import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.testbed.cluster.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each test starts with a dealer's offer of 3,000 at 99.5 at site a, and a trader at site b. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FixGatewayTest {
+    private static FixVenue venue;
+
+    private String bond;
+    private String dealerAccount;
+    private FixClient dealer;
+    private FixClient trader;
+
+    @BeforeAll
+    static void startVenue(@TempDir Path directory) throws Exception {
+        venue = new FixVenue(
+                directory,
+                options -> options.nodesPerSite(1)
+                        .replicaCount(1)
+                        .shardCount(2)
+                        .maxClockOffset(Duration.ZERO)
+                        .roundTrip(Duration.ofMillis(10))
+                        .nodeSetting("cores", "2"));
+    }
+
+    @AfterAll
+    static void stopVenue() {
+        venue.close();
+    }
+
+    @BeforeEach
+    void postOffer() throws Exception {
+        bond = venue.addInstrument();
+        dealerAccount = venue.addAccount(AccountRole.DEALER);
+        dealer = venue.logOn(0, dealerAccount, "");
+        dealer.sendRequest("D", "11=offer|54=2|40=2|44=99.5|38=3000|" + bond);
+        dealer.expectMessage("35=8|11=offer|150=0|39=0|151=3000");
+        trader = venue.logOn(1, venue.addAccount(AccountRole.TRADER), "");
+        venue.awaitOffer(1, bond);
+    }
+
+    @AfterEach
+    void disconnectClients() throws IOException {
+        dealer.close();
+        trader.close();
+    }
+
+    @Test
+    void bothPartiesGetAFillAndThenItsConfirmation() throws Exception {
+        trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|59=3|" + bond);
+
+        String fill = trader.expectMessage("35=8|11=buy|150=F|39=2|32=30|31=99.5|14=30|151=0|6=99.5");
+        String tradeId = getField(fill, 527);
+        trader.expectMessage("35=AE|487=0|11=buy|17=" + getField(fill, 17) + "|880=" + tradeId);
+        dealer.expectMessage("35=8|11=offer|150=F|39=1|32=30|14=30|151=2970|527=" + tradeId);
+        dealer.expectMessage("35=AE|880=" + tradeId);
+    }
+
+    @Test
+    void aDealerReplacesAndThenCancelsInTwoStages() throws Exception {
+        dealer.sendRequest("G", "11=reprice|41=offer|54=2|40=2|44=99.25|38=4000|" + bond);
+        dealer.expectMessage("35=8|150=5|39=0|11=reprice|41=offer|44=99.25|151=4000");
+
+        dealer.sendRequest("F", "11=cancel|41=reprice|54=2|" + bond);
+        dealer.expectMessage("35=8|150=6|39=6|11=cancel|41=reprice");
+        dealer.expectMessage("35=8|150=4|39=4|11=cancel|41=reprice|151=0");
+
+        dealer.sendRequest("F", "11=late|41=reprice|54=2|" + bond);
+        dealer.expectMessage("35=9|11=late|39=4|102=0|434=1");
+    }
+
+    @Test
+    void aTradersReplacementCountsEarlierFills() throws Exception {
+        dealer.sendRequest("D", "11=small|54=2|40=2|44=90|38=1|" + bond);
+        trader.sendRequest("D", "11=rest|54=1|40=2|44=95|38=10|" + bond);
+        trader.expectMessage("150=0|39=0");
+        trader.expectMessage("150=F|39=1|32=1|31=90|151=9");
+        trader.expectMessage("35=AE");
+
+        trader.sendRequest("G", "11=raise|41=rest|54=1|40=2|44=100|38=20|" + bond);
+
+        trader.expectMessage("150=5|39=1|11=raise|41=rest|14=1|151=19");
+        trader.expectMessage("150=F|39=2|11=raise|32=19|14=20|6=99.025");
+    }
+
+    @Test
+    void aMassCancelAlsoStopsAReplacementInProgress() throws Exception {
+        trader.sendRequest("D", "11=rest|54=1|40=2|44=90|38=10|" + bond);
+        trader.expectMessage("150=0");
+        trader.sendMessage("AF", "584=before|585=7");
+        trader.expectMessage("150=I|11=rest|584=before|911=1|912=Y");
+
+        trader.sendRequest("G", "11=raise|41=rest|54=1|40=2|44=91|38=10|" + bond);
+        trader.sendRequest("q", "11=all|530=7");
+        String answers = "";
+        while (!answers.contains("|150=4|") || !answers.contains("|531=7|") || !answers.contains("|11=raise|")) {
+            answers += trader.receiveMessage();
+        }
+
+        trader.sendMessage("AF", "584=after|585=7");
+        trader.expectMessage("150=I|584=after|911=0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "54=1|40=1|38=5,OrdType",
+        "54=5|40=2|44=1|38=5,Side",
+        "54=1|40=2|38=5,INVALID_PRICE",
+        "54=1|40=2|44=0.000000001|38=5,8 decimals",
+        "54=1|40=2|44=1|38=1.5,INVALID_QUANTITY",
+        "54=1|40=2|44=1|38=9000000000000000000,INVALID_QUANTITY",
+        "54=1|40=2|44=4.2|423=9|38=5,PriceType"
+    })
+    void anUnsupportedOrderIsRejectedWithItsCause(String fields, String expectedCause) throws Exception {
+        trader.sendRequest("D", "11=bad|" + fields + "|" + bond);
+
+        assertThat(getField(trader.expectMessage("35=8|11=bad|150=8|39=8"), 58)).contains(expectedCause);
+    }
+
+    @Test
+    void aRepeatedClOrdIdNeverCreatesASecondOrder() throws Exception {
+        dealer.sendRequest("D", "11=offer|54=2|40=2|44=1|38=5|" + bond);
+        dealer.expectMessage("150=8|103=6|39=0|38=3000");
+        dealer.sendRequest("D", "97=Y|11=offer|54=2|40=2|44=99.5|38=3000|" + bond);
+        dealer.expectMessage("150=I|39=0");
+
+        dealer.sendMessage("H", "11=unknown|790=query|54=2|" + bond);
+        dealer.expectMessage("150=I|39=8|103=5|790=query");
+        dealer.sendRequest("D", "11=other|54=2|40=2|44=1|38=5|55=MISSING");
+        assertThat(dealer.expectMessage("150=8")).contains("UNKNOWN_INSTRUMENT");
+    }
+
+    @Test
+    void aWrongPasswordCannotResetOrEndASession() throws Exception {
+        try (FixClient stranger = new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "141=Y|554=wrong")) {
+            stranger.expectMessage("35=5|58=AUTHENTICATION_FAILED");
+        }
+
+        dealer.requestFullResend();
+
+        dealer.expectMessage("35=8|43=Y|11=offer|150=0");
+    }
+
+    @Test
+    void aFillDuringAGatewayOutageArrivesAfterTheNextLogon() throws Exception {
+        venue.crashAndRestartGateway(0, 0);
+        trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|59=3|" + bond);
+        trader.expectMessage("150=F");
+
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
+
+        dealer.expectMessage("11=offer|150=F|14=30|151=2970");
+    }
+
+    @Test
+    void crashesWithOrdersInFlightNeitherRepeatNorLoseAFill() throws Exception {
+        int orderCount = 400;
+        Set<String> unfilledIds = IntStream.range(0, orderCount)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<String> tradeIds = new HashSet<>();
+        Random random = new Random(1);
+        while (!unfilledIds.isEmpty()) {
+            List<String> batch = unfilledIds.stream().limit(60).toList();
+            for (String clOrdId : batch) {
+                trader.sendRequest("D", "97=Y|11=" + clOrdId + "|54=1|40=2|44=100|38=1|" + bond);
+            }
+            int remainingCount = unfilledIds.size() - Math.min(batch.size(), random.nextInt(60));
+            while (unfilledIds.size() > remainingCount) {
+                String message = trader.receiveMessage();
+                if (message.contains("|150=F|")) {
+                    assertThat(unfilledIds.remove(getField(message, 11)))
+                            .as(message)
+                            .isTrue();
+                    tradeIds.add(getField(message, 527));
+                }
+            }
+            venue.crashAndRestartGateway(1, 1);
+            trader.resumeSession(() -> venue.openSocket(1), PASSWORD_FIELD);
+        }
+
+        dealer.sendRequest("F", "11=cancel|41=offer|54=2|" + bond);
+        List<String> dealerTradeIds = new ArrayList<>();
+        for (String message = dealer.receiveMessage();
+                !message.contains("|150=4|");
+                message = dealer.receiveMessage()) {
+            if (message.contains("|150=F|")) {
+                dealerTradeIds.add(getField(message, 527));
+            }
+        }
+        assertThat(dealerTradeIds).hasSize(orderCount).containsExactlyInAnyOrderElementsOf(tradeIds);
+    }
+
+    @Test
+    void aDropCopyReceivesFillsAndCannotTrade() throws Exception {
+        try (FixClient ownCopy = venue.logOn(2, dealerAccount, "50=DROPCOPY|");
+                FixClient venueCopy = venue.logOn(2, venue.addAccount(AccountRole.OPERATOR), "50=DROPCOPY|")) {
+            for (FixClient copy : List.of(ownCopy, venueCopy)) {
+                copy.sendRequest("D", "11=order|54=1|40=2|44=1|38=1|55=MISSING");
+                copy.expectMessage("35=j|380=3");
+            }
+
+            trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|59=3|" + bond);
+
+            ownCopy.expectMessage("35=8|797=Y|150=F|54=2|32=30|" + bond);
+            venueCopy.expectMessage("35=8|797=Y|150=F|54=1|32=30|" + bond);
+            venueCopy.expectMessage("35=AE|54=1");
+            venueCopy.expectMessage("35=8|797=Y|150=F|54=2|32=30|" + bond);
+        }
+    }
+
+    @Test
+    void aSecondGatewayCannotOpenTheSameData() {
+        assertThatThrownBy(() -> venue.startGateway(0, 0)).hasMessageContaining("another gateway");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aFillLostWithItsSiteIsBusted() throws Exception {
+        try (FixClient isolated = venue.logOn(2, venue.addAccount(AccountRole.TRADER), "")) {
+            venue.awaitOffer(2, bond);
+            venue.getCluster().applyFault(Fault.parse("partition", "c", ""));
+            isolated.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|59=3|" + bond);
+            String execId = getField(isolated.expectMessage("150=F|39=2"), 17);
+
+            venue.getCluster().applyFault(Fault.parse("kill", "c1", ""));
+            venue.retireSite("c");
+            venue.crashAndRestartGateway(2, 0);
+            isolated.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
+
+            isolated.expectMessage("35=8|150=H|39=4|14=0|151=0|19=" + execId);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import quickfix.DataDictionary;
+import quickfix.Message;
+
+/** A real cluster of three sites, with a FIX gateway at each. */
+final class FixVenue implements AutoCloseable {
+    static final String PASSWORD_FIELD = "554=a-secret-for-the-test-accounts";
+
+    private static DataDictionary dictionary;
+
+    private final Path directory;
+    private final LocalCluster cluster;
+    private final MulberryClient client;
+    private final Administration administration;
+    private final SSLContext sslContext = SSLContext.getInstance("TLS");
+    private final FixGateway[] gateways = new FixGateway[3];
+    private int nameCount;
+
+    FixVenue(Path directory, UnaryOperator<LocalClusterOptions.Builder> shape) throws Exception {
+        this.directory = directory;
+        cluster = LocalCluster.start(shape.apply(LocalClusterOptions.builder(directory.resolve("cluster")))
+                .build());
+        cluster.waitUntilReady(Duration.ofMinutes(2));
+        ClusterConfiguration configuration = cluster.getConfiguration();
+        client = MulberryClient.create(configuration.getAuthorityCertificateFile());
+        administration = new Administration(connectOperator(0));
+
+        KeyStore trusted = KeyStore.getInstance("PKCS12");
+        trusted.load(null, null);
+        trusted.setCertificateEntry(
+                "authority", CertificateAuthority.readCertificate(configuration.getAuthorityCertificateFile()));
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(trusted);
+        sslContext.init(null, trust.getTrustManagers(), null);
+        for (int site = 0; site < gateways.length; site++) {
+            gateways[site] = startGateway(site, site);
+        }
+    }
+
+    static void validateMessage(String message) throws Exception {
+        if (dictionary == null) {
+            dictionary = new DataDictionary("FIX44.xml");
+        }
+        dictionary.validate(new Message(
+                ("8=FIX.4.4|9=0" + message + "10=000|").replace('|', '\u0001'), dictionary, /* validate= */ false));
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    Administration getAdministration() {
+        return administration;
+    }
+
+    /** Creates an instrument and returns its Symbol field. */
+    String addInstrument() throws Exception {
+        String symbol = "BOND" + ++nameCount;
+        administration.loadInstruments(List.of(symbol)).get();
+        return "55=" + symbol;
+    }
+
+    void awaitOffer(int site, String symbolField) throws Exception {
+        try (Session session = connectOperator(site)) {
+            Instrument instrument = session.findInstrument(symbolField.substring("55=".length()))
+                    .get();
+            while (session.getBook(instrument, 1).get().offers().isEmpty()) {
+                Thread.onSpinWait();
+            }
+        }
+    }
+
+    String addAccount(AccountRole role) throws Exception {
+        String name = "account-" + ++nameCount;
+        administration
+                .loadAccounts(List.of(new AccountDefinition(name, role, PASSWORD_FIELD.substring("554=".length()))))
+                .get();
+        return name;
+    }
+
+    FixClient logOn(int gateway, String account, String headerFields) throws Exception {
+        FixClient fixClient = new FixClient(account, headerFields).logOn(openSocket(gateway), PASSWORD_FIELD);
+        fixClient.expectMessage("35=A");
+        return fixClient;
+    }
+
+    Socket openSocket(int gateway) throws IOException {
+        Socket socket = sslContext
+                .getSocketFactory()
+                .createSocket(
+                        InetAddress.getLoopbackAddress(),
+                        gateways[gateway].getListenAddress().getPort());
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(30_000);
+        return socket;
+    }
+
+    /** Stops a gateway without committing or logging out, and starts it again on its data, connected to {@code site}. */
+    void crashAndRestartGateway(int gateway, int site) throws IOException {
+        gateways[gateway].close();
+        gateways[gateway] = startGateway(gateway, site);
+    }
+
+    FixGateway startGateway(int gateway, int site) throws IOException {
+        ClusterConfiguration configuration = cluster.getConfiguration();
+        NodeConfiguration node = configuration.getNode("a1");
+        return FixGateway.start(new FixSettings(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                configuration.getCertificateFile(node),
+                configuration.getKeyFile(node),
+                directory.resolve("fix-" + gateway),
+                configuration.getAuthorityCertificateFile(),
+                configuration.getClientAddresses(site),
+                Duration.ZERO));
+    }
+
+    void retireSite(String site) throws Exception {
+        connectOperator(0).runOperatorCommand("site.retire", site).get();
+    }
+
+    @Override
+    public void close() {
+        Stream.of(gateways).forEach(FixGateway::close);
+        client.close();
+        cluster.close();
+    }
+
+    private Session connectOperator(int site) throws Exception {
+        ClusterConfiguration configuration = cluster.getConfiguration();
+        return client.connect(
+                        configuration.getClientAddresses(site),
+                        SessionOptions.of("operator", configuration.readOperatorSecret()))
+                .get();
+    }
+}
