@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            FixCommand.class,
             DoctorCommand.class,
             SiteCommand.class,
             TradingCommands.PostCommand.class,
