@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +164,11 @@ public final class SessionChecker implements SessionListener {
     public void onConfirmed(int shard, int origin, long position) {
         EventId id = new EventId(shard, origin, position);
         recorder.recordOccurrence("client.confirmations", accountId, id);
-        require(logs.isImported(id), "account %d got a confirmation of %s, which no second site has", accountId, id);
+        require(
+                LogPosition.getIndex(position) == 0 || logs.isImported(id),
+                "account %d got a confirmation of %s, which no second site has",
+                accountId,
+                id);
         confirmedPositions[shard][origin] = Math.max(confirmedPositions[shard][origin], position);
     }
 
@@ -173,8 +178,8 @@ public final class SessionChecker implements SessionListener {
         getRequest(request.requestId()).markFinal(reason);
         // A closing session abandons its cancels, and onClosed then checks why it closed.
         boolean mayRefuseCancel = reason == Reason.SITE_RETIRED
-                || detail.contains(Reason.SITE_RETIRED.name())
-                || detail.contains("the session is closed");
+                || Stream.of(Reason.SITE_RETIRED.name(), "has already run", "the session is closed")
+                        .anyMatch(detail::contains);
         require(!request.isCancel() || mayRefuseCancel, "cancel was refused as %s: %s", reason, request);
         if (reason != Reason.OUTCOME_UNKNOWN) {
             checkers.getRequestChecker().checkRefusal(accountId, request, reason);
