@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.bench.Benchmark;
 import dev.mulberry.testbed.bench.LoadOptions;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
@@ -31,6 +32,7 @@ final class DemoCommand implements Callable<Integer> {
     private static final double RESERVED_CORES = 1.5;
 
     private static final int ORDERS_PER_SECOND_PER_CORE = 1_000;
+    private static final int SHARDS_PER_CORE = 12;
     private static final int ACCOUNTS_PER_CORE = 60;
     private static final int INSTRUMENTS_PER_CORE = 400;
 
@@ -43,8 +45,9 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         double cores = Math.clamp(Runtime.getRuntime().availableProcessors() - RESERVED_CORES, 0.25, 20);
-        LocalClusterOptions cluster =
-                LocalClusterOptions.builder(outputDirectory.resolve("cluster")).build();
+        LocalClusterOptions cluster = LocalClusterOptions.builder(outputDirectory.resolve("cluster"))
+                .shardCount(Math.min(Protocol.MAX_SHARD_COUNT, (int) (cores * SHARDS_PER_CORE)))
+                .build();
         Population population = Population.create(
                 cluster.siteCount(), (int) (cores * ACCOUNTS_PER_CORE), (int) (cores * INSTRUMENTS_PER_CORE));
         Workload workload =
