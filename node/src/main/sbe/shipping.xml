@@ -44,6 +44,7 @@
     <field name="siteA" id="7" type="SiteView"/>
     <field name="siteB" id="8" type="SiteView"/>
     <field name="siteC" id="9" type="SiteView"/>
+    <field name="catchUpSpeed" id="10" type="float"/>
   </sbe:message>
 
   <sbe:message name="EventBatch" id="2" description="Consecutive committed events of any origin log">

@@ -12,6 +12,7 @@ import java.util.List;
  * @param echoSentNanos the {@code sentNanos} of that heartbeat
  * @param echoDelayNanos how long ago the sender received that heartbeat
  * @param sites the sender's view of each site, its own included
+ * @param catchUpSpeed the speed of the sender's {@link CatchUpController}
  */
 record Heartbeat(
         long term,
@@ -20,4 +21,5 @@ record Heartbeat(
         long echoSessionId,
         long echoSentNanos,
         long echoDelayNanos,
-        List<SiteView> sites) {}
+        List<SiteView> sites,
+        float catchUpSpeed) {}

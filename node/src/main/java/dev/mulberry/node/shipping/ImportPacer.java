@@ -8,11 +8,8 @@ import java.util.concurrent.TimeUnit;
  * proportion to its load, and all finish together, without any coordination between shards, loops or nodes.
  */
 final class ImportPacer {
-    /** A backlog drains in a seventh of the time that it took to build up: 86 s for ten minutes. */
-    private static final int SPEED_FACTOR = 8;
-
-    /** A sparse log is imported at 4,000 events a second or more. */
-    private static final long MAX_EVENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    /** Longer gaps between events count as this one, so that a sparse log is not imported needlessly slowly. */
+    private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -22,6 +19,27 @@ final class ImportPacer {
     private long spentUntilNanos;
     private long resumeNanos;
     private long lastTimestamp;
+    private float speed = CatchUpController.MAX_SPEED;
+    private long limitIndex = Long.MAX_VALUE;
+    private long limitTimestamp;
+
+    /** Sets the speed for a site that need not wait for another. */
+    void setSpeed(float newSpeed) {
+        speed = newSpeed;
+        limitIndex = Long.MAX_VALUE;
+    }
+
+    /** Sets the speed, and a limit where a site that has {@code otherCopy} will be after {@code leadNanos} at that speed. */
+    void followSite(float newSpeed, LogProgress otherCopy, long leadNanos) {
+        speed = newSpeed;
+        long logNanos = (long) ((double) leadNanos * speed);
+        limitIndex = otherCopy.committedIndex() + logNanos / MAX_GAP_NANOS;
+        limitTimestamp = otherCopy.committedTimestamp() + logNanos;
+    }
+
+    boolean isBeyondLimit(long index, long timestamp) {
+        return index > limitIndex && timestamp > limitTimestamp;
+    }
 
     /** Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. */
     boolean tryAcquire(long timestamp, long nowNanos) {
@@ -32,7 +50,7 @@ final class ImportPacer {
             resumeNanos = nowNanos + PAUSE_NANOS;
             return false;
         }
-        long costNanos = Math.clamp((timestamp - lastTimestamp) / SPEED_FACTOR, 0, MAX_EVENT_COST_NANOS);
+        long costNanos = (long) ((double) Math.clamp(timestamp - lastTimestamp, 0, MAX_GAP_NANOS) / speed);
         spentUntilNanos = Math.max(spentUntilNanos, nowNanos - MAX_CREDIT_NANOS) + costNanos;
         lastTimestamp = timestamp;
         return true;

@@ -66,7 +66,7 @@ final class LeaderSession {
         }
         isHeartbeatDue |= isNewSession || isHeardAgain;
         peer.exporter.applyRequests(isNewSession);
-        importer.updateBacklogLimits(nowNanos);
+        importer.updatePacers(nowNanos);
         rollbackCheck.evaluateAnswers();
     }
 
@@ -145,7 +145,7 @@ final class LeaderSession {
                 link.isHeard(nowNanos)
                         ? List.of(link.getLeaderNodeId())
                         : shard.getNodeContext().getTopology().getNodeIds(link.getSite()),
-                link.createHeartbeat(shard.getRaftGroup().getTerm(), views, nowNanos));
+                link.createHeartbeat(shard.getRaftGroup().getTerm(), views, importer.getCatchUpSpeed(), nowNanos));
     }
 
     private SiteView createView(int site, int receiverSite, long nowNanos) {

@@ -20,10 +20,8 @@ final class OriginImporter {
     /** Bounds the time that one poll, and the application of one command, takes. */
     private static final int MAX_STEP_EVENTS = 192;
 
-    /** Bounds on proposed and unapplied events. The smaller one makes a backlog slow down when the site is busy. */
+    /** Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. */
     private static final int MAX_UNAPPLIED_EVENTS = 8192;
-
-    private static final int MAX_UNAPPLIED_BACKLOG_EVENTS = 1536;
 
     private final Shard shard;
     private final int origin;
@@ -38,9 +36,8 @@ final class OriginImporter {
     private long proposedIndex;
     private long proposedHash;
     private long requiredIndex;
-    private long backlogLimitIndex = Long.MAX_VALUE;
     private long retryNanos;
-    private boolean isPaced = true;
+
     private boolean isDelayedByTimestamp;
 
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
@@ -75,13 +72,8 @@ final class OriginImporter {
         return isDelayedByTimestamp;
     }
 
-    void setPaced(boolean paced) {
-        isPaced = paced;
-    }
-
-    /** Holds back backlog events after {@code index}. Recent events are not affected. */
-    void setBacklogLimitIndex(long index) {
-        backlogLimitIndex = index;
+    ImportPacer getPacer() {
+        return pacer;
     }
 
     /** Proposes a bounded number of events, and returns when to call again: at once if there was progress. */
@@ -121,10 +113,10 @@ final class OriginImporter {
         if (isBacklog && index <= requiredIndex) {
             return true;
         }
-        if (isBacklog && (index > backlogLimitIndex || unappliedCount > MAX_UNAPPLIED_BACKLOG_EVENTS)) {
+        if (isBacklog && pacer.isBeyondLimit(index, timestamp)) {
             return false;
         }
-        if (isPaced && !pacer.tryAcquire(timestamp, nowNanos)) {
+        if (!pacer.tryAcquire(timestamp, nowNanos)) {
             retryNanos = pacer.getResumeNanos();
             return false;
         }

@@ -21,6 +21,7 @@ final class ShardImporter {
     private final Shard shard;
     private final SiteLinks links;
     private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
+    private final CatchUpController catchUp = new CatchUpController();
     private final LongAdder rejectedImportCounter;
     private final LongAdder futureTimestampCounter;
     private long nextAlarmNanos;
@@ -61,6 +62,7 @@ final class ShardImporter {
             deadlineNanos = Math.min(deadlineNanos, importer.poll(nowNanos));
             hasQueuedEvents |= importer.getSubscription().getQueue().peekBatch() != null;
         }
+        catchUp.sampleLatency(shard.getProposedBytes(), shard.getUnappliedBytes(), nowNanos);
         return hasQueuedEvents ? deadlineNanos : Loop.NO_DEADLINE;
     }
 
@@ -73,42 +75,60 @@ final class ShardImporter {
         return hasMoved;
     }
 
+    float getCatchUpSpeed() {
+        return catchUp.getSpeed();
+    }
+
     /**
-     * Keeps the import of a site's backlog within what the third site has received of it. This site's later events depend
-     * on what it imports, so going further would stop the third site from importing and confirming them.
+     * Imports a site's backlog in step with the third site, at the lower of the two sites' speeds. This site's later events
+     * depend on what it imports, so running ahead would stop the third site from importing and confirming them.
      */
-    void updateBacklogLimits(long nowNanos) {
+    void updatePacers(long nowNanos) {
         ShardEngine engine = shard.getEngine();
-        for (SiteLink link : links.toList()) {
-            int origin = link.getSite();
+        int localSite = shard.getNodeContext().getSite();
+        for (int origin = 0; origin < importersByOrigin.length; origin++) {
+            ImportPacer pacer = importersByOrigin[origin].getPacer();
             SiteLink thirdSite = links.getThirdSiteLink(origin);
             SiteView view = thirdSite.getView(origin);
-            boolean isConfirming = thirdSite.isConnected(engine, nowNanos)
-                    && !thirdSite.isBehind(engine, shard.getNodeContext().getSite());
-            // Without a link of its own the third site gets the backlog from here, and only once it is committed here.
-            importersByOrigin[origin].setBacklogLimitIndex(
-                    isConfirming && view.connected() ? view.log().receivedIndex() : Long.MAX_VALUE);
+            if (SiteMembership.isJoining(engine, localSite)) {
+                // A replacement site has no orders to leave room for.
+                pacer.setSpeed(Float.POSITIVE_INFINITY);
+            } else if (!thirdSite.isConnected(engine, nowNanos) || thirdSite.isBehind(engine, localSite)) {
+                pacer.setSpeed(catchUp.getSpeed());
+            } else if (view.connected()) {
+                pacer.followSite(
+                        getSharedSpeed(thirdSite),
+                        view.log(),
+                        LeaderSession.HEARTBEAT_INTERVAL_NANOS + thirdSite.getRoundTripNanos());
+            } else {
+                // The third site gets the backlog from here, once it is committed here, so waiting for it would be
+                // circular.
+                pacer.setSpeed(getSharedSpeed(thirdSite));
+            }
         }
     }
 
     /** Does the periodic checks. Called once per heartbeat interval. */
     void checkProgress(long nowNanos) {
-        updateBacklogLimits(nowNanos);
-        // A replacement site has no orders to leave room for until it has imported the history.
-        boolean isJoining = SiteMembership.isJoining(
-                shard.getEngine(), shard.getNodeContext().getSite());
+        boolean hasBacklog = getSubscription(links.first().getSite()).hasBacklog()
+                || getSubscription(links.second().getSite()).hasBacklog();
+        catchUp.adjustSpeed(hasBacklog, nowNanos);
+        updatePacers(nowNanos);
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];
             ReceivedBatch batch = importer.getSubscription().getQueue().peekBatch();
             if (batch != null && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
                 importer.resetToCommitted();
             }
-            importer.setPaced(!isJoining);
             importer.getSubscription().checkProgress(nowNanos);
             if (importer.isDelayedByTimestamp()) {
                 raiseTimestampAlarm(origin, nowNanos);
             }
         }
+    }
+
+    private float getSharedSpeed(SiteLink link) {
+        return Math.min(catchUp.getSpeed(), link.getCatchUpSpeed());
     }
 
     private void raiseTimestampAlarm(int origin, long nowNanos) {

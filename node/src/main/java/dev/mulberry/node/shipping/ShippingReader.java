@@ -88,7 +88,8 @@ final class ShippingReader {
                 heartbeat.echoSessionId(),
                 heartbeat.echoSentNanos(),
                 heartbeat.echoDelayNanos(),
-                List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())));
+                List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())),
+                heartbeat.catchUpSpeed());
     }
 
     private static SiteView readView(SiteViewDecoder view) {

@@ -78,7 +78,8 @@ final class ShippingSender {
                 .sentNanos(heartbeat.sentNanos())
                 .echoSessionId(heartbeat.echoSessionId())
                 .echoSentNanos(heartbeat.echoSentNanos())
-                .echoDelayNanos(heartbeat.echoDelayNanos());
+                .echoDelayNanos(heartbeat.echoDelayNanos())
+                .catchUpSpeed(heartbeat.catchUpSpeed());
         writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
         writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
         writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));

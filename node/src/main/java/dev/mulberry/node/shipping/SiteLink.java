@@ -66,10 +66,10 @@ final class SiteLink {
         }
     }
 
-    Heartbeat createHeartbeat(long term, List<SiteView> views, long nowNanos) {
+    Heartbeat createHeartbeat(long term, List<SiteView> views, float catchUpSpeed, long nowNanos) {
         lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
         return latest == null
-                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views)
+                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed)
                 : new Heartbeat(
                         term,
                         sessionId,
@@ -77,11 +77,18 @@ final class SiteLink {
                         latest.sessionId(),
                         latest.sentNanos(),
                         nowNanos - receivedNanos,
-                        views);
+                        views,
+                        catchUpSpeed);
     }
 
     int getSite() {
         return site;
+    }
+
+    float getCatchUpSpeed() {
+        return latest != null && latest.catchUpSpeed() >= CatchUpController.MIN_SPEED
+                ? latest.catchUpSpeed()
+                : CatchUpController.MIN_SPEED;
     }
 
     int getLeaderNodeId() {

@@ -119,6 +119,10 @@ final class Subscription {
         return source.getView(origin).log();
     }
 
+    boolean hasBacklog() {
+        return getLimitIndex() > 0 && isBehind(getSourceProgress());
+    }
+
     boolean isDiverged() {
         return queue.isDiverged()
                 && source.getSite() == origin
@@ -167,7 +171,7 @@ final class Subscription {
     }
 
     private long getStallTimeoutNanos() {
-        long marginNanos = isBehind(getSourceProgress()) ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS;
+        long marginNanos = hasBacklog() ? BACKLOG_STALL_MARGIN_NANOS : STALL_MARGIN_NANOS;
         return 2 * source.getRoundTripNanos() + (marginNanos << backoffShift);
     }
 

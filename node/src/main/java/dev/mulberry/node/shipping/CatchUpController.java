@@ -1,0 +1,64 @@
+package dev.mulberry.node.shipping;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses how fast a shard imports a backlog, as a multiple of the speed at which it was written.
+ *
+ * <p>Local orders come first. Whatever the backlog saturates (a loop, a follower, the disk or the network) shows as a
+ * longer time from proposal to application. So the speed falls multiplicatively while that latency is well above its level
+ * before the backlog, and rises additively otherwise.
+ */
+final class CatchUpController {
+    /** A backlog drains in a seventh of the time that it took to build up: 86 s for ten minutes. */
+    static final float MAX_SPEED = 8;
+
+    /** A backlog drains even at a site that is overloaded by its own orders. */
+    static final float MIN_SPEED = 1.5f;
+
+    private static final float SPEED_INCREMENT = 0.25f;
+    private static final float SPEED_DECREASE_FACTOR = 0.85f;
+    private static final int LATENCY_LIMIT_FACTOR = 2;
+    private static final long LATENCY_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final int BASELINE_SMOOTHING = 32;
+    private static final long NO_PROBE = -1;
+
+    private float speed = MAX_SPEED;
+    private long baselineNanos;
+    private long probeEndBytes = NO_PROBE;
+    private long probeStartNanos;
+    private long latencySumNanos;
+    private int sampleCount;
+
+    float getSpeed() {
+        return speed;
+    }
+
+    /** Times one proposal after another, from the shard's byte counts. Called at every poll. */
+    void sampleLatency(long proposedBytes, long unappliedBytes, long nowNanos) {
+        if (probeEndBytes != NO_PROBE && proposedBytes - unappliedBytes >= probeEndBytes) {
+            latencySumNanos += nowNanos - probeStartNanos;
+            sampleCount++;
+            probeEndBytes = NO_PROBE;
+        }
+        if (probeEndBytes == NO_PROBE && unappliedBytes > 0) {
+            probeEndBytes = proposedBytes;
+            probeStartNanos = nowNanos;
+        }
+    }
+
+    /** Adjusts the speed to the latency since the last call. Called once per heartbeat interval. */
+    void adjustSpeed(boolean hasBacklog, long nowNanos) {
+        long pendingNanos = probeEndBytes == NO_PROBE ? 0 : nowNanos - probeStartNanos;
+        long latencyNanos = sampleCount == 0 ? pendingNanos : latencySumNanos / sampleCount;
+        if (sampleCount > 0 && baselineNanos == 0) {
+            baselineNanos = latencyNanos;
+        } else if (sampleCount > 0 && (!hasBacklog || latencyNanos < baselineNanos)) {
+            baselineNanos += (latencyNanos - baselineNanos) / BASELINE_SMOOTHING;
+        }
+        boolean isCongested = hasBacklog && latencyNanos > LATENCY_LIMIT_FACTOR * baselineNanos + LATENCY_MARGIN_NANOS;
+        speed = Math.clamp(isCongested ? speed * SPEED_DECREASE_FACTOR : speed + SPEED_INCREMENT, MIN_SPEED, MAX_SPEED);
+        latencySumNanos = 0;
+        sampleCount = 0;
+    }
+}
