@@ -26,6 +26,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
         void onFrame(GatewayLink link, Frame frame);
 
+        void onHeartbeatAnswered(long roundTripNanos);
+
         void onFailed(GatewayLink link, MulberryException cause);
     }
 
@@ -109,20 +111,20 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     }
 
     /** Sends what has been written, keeps the connection alive, and returns the next deadline. */
-    long poll(long nowNanos) {
+    long poll(long nowNanos, boolean standby) {
+        // A node tolerates three silent intervals. A standby uses two, which halves what it costs.
+        long idleNanos = standby ? 2 * heartbeatIntervalNanos : heartbeatIntervalNanos;
         long failureNanos = SILENT_INTERVALS_UNTIL_FAILURE * heartbeatIntervalNanos;
         if (getSilenceNanos(nowNanos) >= failureNanos) {
             onClosed(new MulberryException(
                     Reason.HEARTBEAT_TIMEOUT, "no answer for " + TimeUnit.NANOSECONDS.toMillis(failureNanos) + " ms"));
             return nowNanos;
         }
-        if (nowNanos - lastSentNanos >= heartbeatIntervalNanos && writer.getLength() == 0) {
+        if (nowNanos - lastSentNanos >= idleNanos && writer.getLength() == 0) {
             sendHeartbeat(nowNanos);
         }
         flushFrames(nowNanos);
-        return logon == null || heartbeatOutstanding
-                ? waitingSinceNanos + failureNanos
-                : lastSentNanos + heartbeatIntervalNanos;
+        return logon == null || heartbeatOutstanding ? waitingSinceNanos + failureNanos : lastSentNanos + idleNanos;
     }
 
     /** Tells the node that the application ended the session, and closes the connection. */
@@ -156,6 +158,9 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     @Override
     public void onBytes(DirectBuffer buffer, int offset, int length) {
         lastReceivedNanos = nanoClock.getAsLong();
+        if (heartbeatOutstanding) {
+            owner.onHeartbeatAnswered(lastReceivedNanos - heartbeatSentNanos);
+        }
         if (logon != null) {
             waitingSinceNanos = NOT_WAITING;
             heartbeatOutstanding = false;

@@ -36,7 +36,7 @@ final class SiteLinks implements GatewayLink.Owner {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_BACKOFF_DOUBLINGS = 5;
     private static final long MIN_SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MAX_SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MAX_SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** One node's refusal may come from its own stale data or bad certificate, so this many nodes must agree. */
     private static final int REFUSALS_UNTIL_FAILURE = 3;
@@ -48,7 +48,7 @@ final class SiteLinks implements GatewayLink.Owner {
     private final LongSupplier nanoClock;
     private final RandomGenerator random;
     private final Handler handler;
-    private final long failoverTimeoutNanos;
+    private final FailoverTimeout timeout;
 
     /** The active link, or until it has logged on, the first candidate for that role. */
     private @Nullable GatewayLink primary;
@@ -76,7 +76,7 @@ final class SiteLinks implements GatewayLink.Owner {
         this.nanoClock = nanoClock;
         this.random = random;
         this.handler = handler;
-        this.failoverTimeoutNanos = options.getFailoverTimeout().toNanos();
+        this.timeout = new FailoverTimeout(options.getFailoverTimeout());
         this.nextNodeIndex = random.nextInt(connector.getNodeCount());
         this.primaryDueNanos = nanoClock.getAsLong();
         this.spareDueNanos = primaryDueNanos;
@@ -111,9 +111,9 @@ final class SiteLinks implements GatewayLink.Owner {
         }
         long deadlineNanos = maintainSpare(polledPrimary, nowNanos);
         if (spare != null) {
-            deadlineNanos = Math.min(deadlineNanos, spare.poll(nowNanos));
+            deadlineNanos = Math.min(deadlineNanos, spare.poll(nowNanos, /* standby= */ true));
         }
-        deadlineNanos = Math.min(deadlineNanos, polledPrimary.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, polledPrimary.poll(nowNanos, /* standby= */ false));
         return Math.min(deadlineNanos, failOverIfSilent(polledPrimary, nowNanos));
     }
 
@@ -159,6 +159,11 @@ final class SiteLinks implements GatewayLink.Owner {
     }
 
     @Override
+    public void onHeartbeatAnswered(long roundTripNanos) {
+        timeout.recordRoundTrip(roundTripNanos, nanoClock.getAsLong());
+    }
+
+    @Override
     public void onFailed(GatewayLink link, MulberryException cause) {
         long nowNanos = nanoClock.getAsLong();
         boolean refused = !Protocol.isTransient(cause.getReason());
@@ -201,7 +206,7 @@ final class SiteLinks implements GatewayLink.Owner {
     /** Keeps a spare while one is configured or the primary is suspect, and probes both links of a suspect primary. */
     private long maintainSpare(GatewayLink current, long nowNanos) {
         long silenceNanos = current.getSilenceNanos(nowNanos);
-        boolean suspect = silenceNanos >= failoverTimeoutNanos / 2;
+        boolean suspect = silenceNanos >= timeout.getNanos(nowNanos) / 2;
         if (suspect) {
             current.sendHeartbeat(nowNanos);
         }
@@ -209,7 +214,7 @@ final class SiteLinks implements GatewayLink.Owner {
             closeSpare();
         } else if (spare == null) {
             // Without a standby, a slow shard must not cost a handshake: wait until the probe has gone unanswered too.
-            boolean urgent = silenceNanos >= failoverTimeoutNanos;
+            boolean urgent = silenceNanos >= timeout.getNanos(nowNanos);
             long dueNanos =
                     urgent ? urgentSpareDueNanos : options.hasStandbyConnection() ? spareDueNanos : Long.MAX_VALUE;
             if (nowNanos < dueNanos) {
@@ -226,9 +231,10 @@ final class SiteLinks implements GatewayLink.Owner {
         if (!current.isWaiting()) {
             return Long.MAX_VALUE;
         }
-        boolean probeExpired = current.getHeartbeatAgeNanos(nowNanos) >= failoverTimeoutNanos / 2
-                && current.getSilenceNanos(nowNanos) >= failoverTimeoutNanos;
+        boolean probeExpired = current.getHeartbeatAgeNanos(nowNanos) >= timeout.getNanos(nowNanos) / 2
+                && current.getSilenceNanos(nowNanos) >= timeout.getNanos(nowNanos);
         if (probeExpired && spare != null && spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {
+            timeout.recordFailover(nowNanos);
             current.onClosed(new MulberryException(
                     Reason.HEARTBEAT_TIMEOUT,
                     "no answer for " + TimeUnit.NANOSECONDS.toMillis(current.getSilenceNanos(nowNanos))
@@ -236,11 +242,11 @@ final class SiteLinks implements GatewayLink.Owner {
             return nowNanos;
         }
         long untilSuspectNanos = getSuspectSinceNanos(current, nowNanos) - nowNanos;
-        return nowNanos + (untilSuspectNanos > 0 ? untilSuspectNanos : failoverTimeoutNanos / 4);
+        return nowNanos + (untilSuspectNanos > 0 ? untilSuspectNanos : timeout.getNanos(nowNanos) / 4);
     }
 
     private long getSuspectSinceNanos(GatewayLink current, long nowNanos) {
-        return nowNanos - current.getSilenceNanos(nowNanos) + failoverTimeoutNanos / 2;
+        return nowNanos - current.getSilenceNanos(nowNanos) + timeout.getNanos(nowNanos) / 2;
     }
 
     /** Tries every node once without delay, and then backs off exponentially with jitter. */

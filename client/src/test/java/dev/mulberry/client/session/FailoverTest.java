@@ -36,7 +36,7 @@ class FailoverTest extends SessionFixture {
         startSession(OPTIONS);
         killActiveNode();
 
-        advanceMillis(21_000);
+        advanceMillis(41_000);
 
         assertThat(site.connections)
                 .filteredOn(connection -> !connection.closed)
@@ -91,6 +91,23 @@ class FailoverTest extends SessionFixture {
         advanceMillis(10);
 
         assertThat(site.connections).hasSize(2).noneMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void staysOnASilentNodeLongerWhenTheStandbyIsSlowToo() {
+        startSession(OPTIONS);
+        FakeSite.FakeConnection original = site.getActive();
+        Arrays.fill(site.nodeStates, NodeState.PAUSED);
+        sendOrder(1);
+        advanceMillis(400);
+
+        Arrays.fill(site.nodeStates, NodeState.RUNNING);
+        site.setActiveNodeState(NodeState.PAUSED);
+        advanceMillis(1_500);
+        assertThat(site.getActive()).isSameAs(original);
+
+        advanceMillis(1_000);
+        assertThat(site.getActive()).isNotSameAs(original);
     }
 
     @Test
