@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -18,6 +19,15 @@ final class Change {
 
     long getId() {
         return buffer.getLong(0, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    ControlMessage getMessage() {
+        return new ControlMessage(buffer, MESSAGE_OFFSET, buffer.capacity() - MESSAGE_OFFSET);
+    }
+
+    /** Returns false for a kind of change that only a newer release knows. Kinds are numbered consecutively. */
+    boolean isSupported() {
+        return getMessage().getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;
     }
 
     /** Returns the encoding, which fills the buffer's capacity and its byte array. */

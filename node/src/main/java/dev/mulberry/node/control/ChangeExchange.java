@@ -55,6 +55,7 @@ final class ChangeExchange {
     private Prefix announcedHead = Prefix.EMPTY;
     private long nextAnnounceNanos;
     private boolean synchronizedWithSite;
+    private boolean upgradeRequired;
 
     ChangeExchange(NodeContext node, LoopContext loop, ControlGroup group, ReferenceState state) {
         this.node = node;
@@ -96,6 +97,11 @@ final class ChangeExchange {
         return streamOtherActiveSites().findAny().isEmpty()
                 || streamOtherActiveSites()
                         .anyMatch(source -> source.head.equals(group.getLog().getHead()));
+    }
+
+    /** Returns whether this node has met a change that only a newer release can apply. */
+    boolean isUpgradeRequired() {
+        return upgradeRequired || state.isBlocked();
     }
 
     /** Forgets progress that rested on proposals, which a change of leadership may have discarded. */
@@ -158,6 +164,10 @@ final class ChangeExchange {
         source.cursor = start;
         for (ChangeBatchDecoder.ChangesDecoder row : batch.changes()) {
             Change change = new Change(ControlMessage.copyField(row::wrapChange));
+            if (!change.isSupported()) {
+                upgradeRequired = true;
+                return;
+            }
             if (site == node.getSite()) {
                 state.applyChange(change);
             } else if (!group.proposeChange(change)) {

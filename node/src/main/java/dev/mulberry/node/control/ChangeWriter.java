@@ -122,6 +122,9 @@ final class ChangeWriter {
     }
 
     private boolean proposeEdit(Consumer<ChangeSet> edit) {
+        if (state.isBlocked()) {
+            return false;
+        }
         ChangeSet changes = new ChangeSet(state, loop.getRandom());
         edit.accept(changes);
         return changes.getChanges().stream().allMatch(group::proposeChange);

@@ -79,6 +79,9 @@ public final class ControlLoop implements Loop {
                 Scope.NODE,
                 rows -> publisher.awaitChange(
                         rows.getFirst().parseArgument(0, "change id", Long::parseLong), PROPAGATION_TIMEOUT));
+        status.addProblemSource(() -> exchange.isUpgradeRequired()
+                ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
+                : List.of());
         AccountCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
     }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -49,6 +48,7 @@ final class ReferenceState {
     private final LongHashSet retiredInstallationIds = new LongHashSet();
     private ReferenceData data;
     private boolean installationComplete;
+    private boolean blocked;
 
     ReferenceState(ReferenceData initialData) {
         this.data = initialData;
@@ -70,6 +70,11 @@ final class ReferenceState {
     /** Returns false while a new site may still lack accounts, rotations or halts that the venue already had. */
     boolean isInstallationComplete() {
         return installationComplete;
+    }
+
+    /** Returns whether the site's log holds a change of a newer release. Nothing after it can be applied. */
+    boolean isBlocked() {
+        return blocked;
     }
 
     boolean isActive(int site, long installationId) {
@@ -103,12 +108,11 @@ final class ReferenceState {
      * order: later orders concern its replacement, and the next writer may reassign the ids that only it had assigned.
      */
     void applyChange(Change change) {
-        if (!log.appendChange(change) || data.isOwnInstallationRetired()) {
+        blocked |= !change.isSupported();
+        if (blocked || !log.appendChange(change) || data.isOwnInstallationRetired()) {
             return;
         }
-        DirectBuffer buffer = change.getBuffer();
-        ControlMessage message =
-                new ControlMessage(buffer, Change.MESSAGE_OFFSET, buffer.capacity() - Change.MESSAGE_OFFSET);
+        ControlMessage message = change.getMessage();
         switch (message.getTemplateId()) {
             case FoundSiteDecoder.TEMPLATE_ID ->
                 sitesByInstallationId.put(change.getId(), (int)
