@@ -1,10 +1,10 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.server.JavaCommand;
-import dev.mulberry.server.ProcessImage;
 import dev.mulberry.server.ServerProcess;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.os.Posix;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,7 +32,9 @@ final class NodeCommand implements Callable<Integer> {
         ClusterConfiguration cluster = selection.readCluster();
         NodeConfiguration node = selection.getNode(cluster);
         List<String> arguments = List.of(cluster.file().toString(), node.getName());
-        ProcessImage.replaceProcess(
+        // The JVM options are in the cluster file, which takes a JVM to read. Unlike a child, the replacement keeps
+        // the process id, so signals and service managers reach the node itself.
+        Posix.replaceProcess(
                 JavaCommand.buildCommand(node.resources().getJvmOptions(), ServerProcess.class, arguments));
         return ExitCode.SOFTWARE;
     }

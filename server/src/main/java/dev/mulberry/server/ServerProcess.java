@@ -13,6 +13,7 @@ import dev.mulberry.server.monitoring.NodeMetrics;
 import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.server.network.HandshakeGroup;
 import dev.mulberry.server.ntp.NtpClient;
+import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.server.warmup.WarmUp;
 import dev.mulberry.storage.FileSystem;
@@ -89,7 +90,9 @@ public final class ServerProcess {
                     timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(server.getNode()), "shutdown"));
-            Thread warmUp = Thread.ofPlatform().name("warm-up").start(() -> warmUp(server.getNode(), timeSource));
+            Thread warmUp = Thread.ofPlatform()
+                    .name("warm-up")
+                    .start(Posix.withBackgroundPriority(() -> warmUp(server.getNode(), timeSource)));
             while (true) {
                 checkNode(server.getNode(), warmUp.isAlive());
                 Thread.sleep(CHECK_INTERVAL);

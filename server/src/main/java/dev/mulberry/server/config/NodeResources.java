@@ -20,6 +20,19 @@ public record NodeResources(
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
 
+    private static final List<String> LOW_LATENCY_OPTIONS = List.of(
+            "-XX:+UseZGC",
+            "-XX:-ZUncommit",
+            "-XX:-ZProactive",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseCompactObjectHeaders",
+            // Compiles branches that have not been taken yet. Otherwise the first overload, eviction or failover
+            // discards the loops' compiled code at the moment when it is needed most (journal/warm-up.md).
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            // A node sees more events in one second at peak than in its whole warm-up.
+            "-XX:CompileThresholdScaling=0.25");
+
     static int getDefaultShardLoopCount(int coreCount) {
         return Math.clamp(coreCount / 2, 1, MAX_LOOP_COUNT);
     }
@@ -49,8 +62,8 @@ public record NodeResources(
             // A concurrent collector and the optimizing compiler would compete with the loops for the only core.
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
-            options.addAll(
-                    List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-Xms" + heapMebibytes / 2 + "m", "-XX:+AlwaysPreTouch"));
+            options.add("-Xms" + heapMebibytes / 2 + "m");
+            options.addAll(LOW_LATENCY_OPTIONS);
         }
         options.addAll(extraJvmOptions);
         return options;

@@ -1,5 +1,6 @@
 package dev.mulberry.server.loop;
 
+import dev.mulberry.server.os.Posix;
 import dev.mulberry.storage.BackgroundExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -16,7 +17,7 @@ final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
 
     BackgroundQueue(String threadName, Executor loop, FailureHandler failureHandler) {
         this.worker = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name(threadName).factory());
+                body -> Thread.ofPlatform().daemon().name(threadName).unstarted(Posix.withBackgroundPriority(body)));
         this.loop = loop;
         this.failureHandler = failureHandler;
     }

@@ -1,6 +1,7 @@
 package dev.mulberry.server.network;
 
 import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.server.os.Posix;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -16,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -33,8 +35,9 @@ public final class HandshakeGroup implements AutoCloseable {
     private final EventLoopGroup threads;
 
     public HandshakeGroup(int threadCount) {
-        threads = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("handshake", true), Sockets.createIoHandlerFactory());
+        ThreadFactory namedThreads = new DefaultThreadFactory("handshake", true);
+        ThreadFactory backgroundThreads = body -> namedThreads.newThread(Posix.withBackgroundPriority(body));
+        threads = new MultiThreadIoEventLoopGroup(threadCount, backgroundThreads, Sockets.createIoHandlerFactory());
     }
 
     /** Returns the bound address. */

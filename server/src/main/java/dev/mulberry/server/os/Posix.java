@@ -1,0 +1,56 @@
+package dev.mulberry.server.os;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** Calls into the C library. */
+public final class Posix {
+    /** Gives a thread about a tenth of the weight of a loop when both need the same core. */
+    private static final int BACKGROUND_NICE_INCREMENT = 10;
+
+    private Posix() {}
+
+    /** Replaces this process with {@code command}, whose first element is an absolute path. Never returns normally. */
+    public static void replaceProcess(List<String> command) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment arguments = arena.allocate(ADDRESS, command.size() + 1L);
+            for (int index = 0; index < command.size(); index++) {
+                arguments.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
+            }
+            callFunction(
+                    "execv",
+                    FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS),
+                    arguments.getAtIndex(ADDRESS, 0),
+                    arguments);
+        }
+        throw new IOException("cannot execute " + command.getFirst());
+    }
+
+    /** Wraps the body of a new thread, so that the thread and those that it starts yield to the loops. */
+    public static Runnable withBackgroundPriority(Runnable threadBody) {
+        return () -> {
+            // The JVM ignores Thread.setPriority on Linux, and on other systems nice would affect the whole process.
+            if ("Linux".equals(System.getProperty("os.name"))) {
+                callFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT), BACKGROUND_NICE_INCREMENT);
+            }
+            threadBody.run();
+        };
+    }
+
+    private static void callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
+        Linker linker = Linker.nativeLinker();
+        try {
+            linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
+                    .invokeWithArguments(arguments);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call " + name, failure);
+        }
+    }
+}
