@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.ReferenceSource;
 import dev.mulberry.clock.TimeEstimate;
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ImportResult;
-import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.Address;
@@ -18,21 +15,13 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
-import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.InMemoryLeader;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.raft.SnapshotMetadata;
-import dev.mulberry.storage.ManualExecutor;
-import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.HistorySettings;
-import dev.mulberry.storage.history.LogPosition;
-import dev.mulberry.storage.history.ShardHistory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,17 +29,14 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A shard leader with the real engine, history and shipping, whose command log commits every entry after one step. */
-final class FakeShard implements Shard, EngineListener {
+final class FakeShard extends InMemoryLeader {
     final SiteLinkTable statusTable = new SiteLinkTable();
 
     private final ThreeSites sites;
     private final int site;
-    private final ManualExecutor executor = new ManualExecutor();
     private final EntryWriter entry = new EntryWriter();
     private final List<byte[]> commandLog = new ArrayList<>();
     private final Map<EventType, Integer> ownEventCounts = new EnumMap<>(EventType.class);
-    private final ShardEngine engine;
-    private final ShardHistory history;
     private final RaftGroup raftGroup;
     private NodeContext node;
     private ShippingService service;
@@ -61,22 +47,11 @@ final class FakeShard implements Shard, EngineListener {
 
     /** Starts a site whose replicas have all restarted with {@code committedEntries} on their disks. */
     FakeShard(ThreeSites sites, int site, List<byte[]> committedEntries) {
+        super(site, 0, sites.bufferScale);
         this.sites = sites;
         this.site = site;
-        engine = new ShardEngine(EngineSettings.createDefault(site, 3), this);
         raftGroup =
                 new RaftGroup(NodeId.of(site, 1), RaftSettings.DEFAULTS, null, sites.random, SnapshotMetadata.EMPTY);
-        try {
-            history = ShardHistory.open(
-                    new MemoryFileSystem(),
-                    executor,
-                    HistorySettings.DEFAULT.scaleDown(sites.bufferScale),
-                    0,
-                    Collections.nCopies(3, LogPosition.START),
-                    () -> {});
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
         startService(1);
         committedEntries.forEach(this::applyEntry);
         service.onLeadershipGained();
@@ -171,23 +146,8 @@ final class FakeShard implements Shard, EngineListener {
     }
 
     @Override
-    public ShardEngine getEngine() {
-        return engine;
-    }
-
-    @Override
-    public ShardHistory getHistory() {
-        return history;
-    }
-
-    @Override
     public RaftGroup getRaftGroup() {
         return raftGroup;
-    }
-
-    @Override
-    public boolean isLeader() {
-        return true;
     }
 
     @Override

@@ -1,0 +1,50 @@
+package dev.mulberry.node.shard;
+
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.storage.ManualExecutor;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistorySettings;
+import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.ShardHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+
+/** The base of fakes that host a shard service: a leader with a real three-site engine and a history in memory. */
+public abstract class InMemoryLeader implements Shard, EngineListener {
+    protected final ManualExecutor executor = new ManualExecutor();
+    protected final ShardEngine engine;
+    protected final ShardHistory history;
+
+    protected InMemoryLeader(int site, int shardId, int bufferScale) {
+        engine = new ShardEngine(EngineSettings.createDefault(site, 3), this);
+        try {
+            history = ShardHistory.open(
+                    new MemoryFileSystem(),
+                    executor,
+                    HistorySettings.DEFAULT.scaleDown(bufferScale),
+                    shardId,
+                    Collections.nCopies(3, LogPosition.START),
+                    () -> {});
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public final ShardEngine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public final ShardHistory getHistory() {
+        return history;
+    }
+
+    @Override
+    public final boolean isLeader() {
+        return true;
+    }
+}
