@@ -240,7 +240,7 @@ public final class FeedService implements ShardService {
             return;
         }
         shard.getNodeContext().getCounters().getCounter("feed_replay_reads").increment();
-        history.readPage(after, laggingAccounts.narrowQuery(history.createFilter()), Long.MAX_VALUE, page -> {
+        history.readPage(after, laggingAccounts.narrowQuery(history.createReplayFilter()), Long.MAX_VALUE, page -> {
             if (subscription.isOpen()
                     && (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page))) {
                 subscription.addReplayPage(replayId, page, false);

@@ -15,20 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's origin logs as one history, addressed by client positions. Callbacks run on the shard's loop. */
 final class MergedHistory {
-    /** The most events that {@link #extendToEnd} examines, which bounds its time on the loop. */
-    private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 2048;
+    /**
+     * Recent events are scanned on the loop, this many per step. A smaller step would shorten the pause, but a replay gets one
+     * step per round trip and must outrun the busiest shard.
+     */
+    private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 4096;
 
     private static final int ORIGIN_PAGE_BYTES = 64 * 1024;
 
     private final Shard shard;
     private final int originCount;
     private final int originPageBytes;
+    private final int maxSynchronousEventCount;
     private final HistoryEvent recentEvent = new HistoryEvent();
 
     MergedHistory(Shard shard) {
         this.shard = shard;
         originCount = shard.getNodeContext().getTopology().getSiteCount();
         originPageBytes = shard.getNodeContext().getSettings().scaleSize(ORIGIN_PAGE_BYTES, 1024);
+        maxSynchronousEventCount = shard.getNodeContext().getSettings().scaleSize(MAX_SYNCHRONOUS_EVENT_COUNT, 64);
     }
 
     int getOriginCount() {
@@ -71,6 +76,11 @@ final class MergedHistory {
         return HistoryQuery.ofRange(1, Long.MAX_VALUE, originPageBytes);
     }
 
+    /** Returns a filter with larger pages. A replay must outrun the live events at one page per round trip. */
+    HistoryQuery createReplayFilter() {
+        return HistoryQuery.ofRange(1, Long.MAX_VALUE, 2 * originPageBytes);
+    }
+
     /** Reads the next events that match {@code filter}. A page may be empty before the end, but always advances. */
     void readPage(Cursor after, HistoryQuery filter, long maxTimestamp, Consumer<MergedPage> callback) {
         PageMerge merge = new PageMerge(maxTimestamp, callback);
@@ -86,7 +96,7 @@ final class MergedHistory {
     @Nullable
     MergedPage extendToEnd(MergedPage page, AccountFilter accounts) {
         Cursor end = getEnd();
-        if (end.countEvents() - page.next().countEvents() > MAX_SYNCHRONOUS_EVENT_COUNT) {
+        if (end.countEvents() - page.next().countEvents() > maxSynchronousEventCount) {
             return null;
         }
         List<LoggedEvent> events = new ArrayList<>(page.events());
@@ -140,7 +150,10 @@ final class MergedHistory {
 
         /** All origins are read up to their ends at one instant, which is a causally complete cut. */
         void readOrigin(int origin, long fromIndex, HistoryQuery filter) {
-            long toIndex = getLog(origin).getLastIndex();
+            long lastIndex = getLog(origin).getLastIndex();
+            long toIndex = getLog(origin).readRecent(fromIndex, recentEvent)
+                    ? Math.min(lastIndex, fromIndex + maxSynchronousEventCount)
+                    : lastIndex;
             HistoryQuery query = new HistoryQuery(
                     fromIndex,
                     toIndex,
@@ -149,7 +162,7 @@ final class MergedHistory {
                     filter.accounts(),
                     filter.instrument());
             getLog(origin).read(query, page -> {
-                addPage(origin, page, page.getNextIndex() > toIndex);
+                addPage(origin, page, page.getNextIndex() > lastIndex);
                 if (++pageCount == originCount) {
                     callback.accept(mergePages());
                 }
@@ -164,10 +177,21 @@ final class MergedHistory {
                 events.add(copyEvent(origin, page.getEvent(row)));
             }
             next.set(origin, getPosition(origin, page.getNextIndex() - 1));
-            if (!complete && page.getEventCount() == 0) {
+            if (complete) {
+                return;
+            }
+            if (getLog(origin).readRecent(page.getNextIndex() - 1, recentEvent)) {
+                addBound(copyEvent(origin, recentEvent));
+            } else if (page.getEventCount() > 0) {
+                addBound(events.getLast());
+            } else {
                 hasUnboundedOrigin = true;
-            } else if (!complete && events.getLast().timestamp() <= maxTimestamp) {
-                bounds.add(events.getLast());
+            }
+        }
+
+        private void addBound(LoggedEvent lastExamined) {
+            if (lastExamined.timestamp() <= maxTimestamp) {
+                bounds.add(lastExamined);
             }
         }
 

@@ -17,6 +17,7 @@ final class CommandPool {
         engineCommand.getBytes(0, command.bytes, 0, length);
         command.length = length;
         command.transmitted = false;
+        command.streamPosition = PendingCommand.UNKNOWN_POSITION;
         command.setSession(session);
         session.addPendingCommands(1);
         usedCount++;

@@ -76,11 +76,14 @@ final class CommandQueue {
     /** Takes ownership of {@code command}, and returns false if it is held. */
     boolean addCommand(PendingCommand command) {
         ReportStream stream = command.getSession().getStream(shardId);
+        boolean started = stream.state != ReportStream.State.STARTING;
+        if (started && command.streamPosition == PendingCommand.UNKNOWN_POSITION) {
+            command.streamPosition = stream.delivered.get(context.getNode().getSite());
+        }
         if (progress.isLost(command.requiredCursor)) {
             context.rejectCommand(command, ShardProgress.HISTORY_LOST);
-        } else if (stream.state != ReportStream.State.STARTING
-                && progress.getCursor().covers(command.requiredCursor)) {
-            command.streamPosition = stream.delivered.get(context.getNode().getSite());
+        } else if (started && progress.getCursor().covers(command.requiredCursor)) {
+
             unsent.add(command);
         } else {
             held.add(command);

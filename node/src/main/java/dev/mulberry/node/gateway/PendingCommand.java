@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A validated request, kept until its shard has applied it so that it can be sent to a new leader. Pooled plain data. */
 final class PendingCommand {
+    static final long UNKNOWN_POSITION = -1;
+
     private static final int MAX_COMMAND_BYTES = 64;
 
     /** Counts the shards that have yet to apply one mass cancel. */
@@ -30,7 +32,7 @@ final class PendingCommand {
     long arrivalNanos;
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
     boolean transmitted;
-    /** How far the session's stream had passed in this site's log before the command was first sent. */
+    /** How far the session's stream had passed in this site's log when the command arrived, or where it started. */
     long streamPosition;
 
     private @Nullable Session session;

@@ -16,7 +16,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * take turns, so a session that replays a whole day does not delay those that missed a second.
  */
 final class ReplayScheduler {
-    private static final int MAX_OUTSTANDING_PAGE_COUNT = 4;
+    private static final int MAX_OUTSTANDING_PAGE_COUNT = 2;
     private static final int MAX_GROUP_SIZE = 2048;
 
     /** All streams that lag by fewer events than this belong to one group. */
