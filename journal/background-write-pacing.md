@@ -7,7 +7,7 @@
 | History writes | p50 | p99 | Maximum |
 |---|---|---|---|
 | Page cache only | 0.72, 0.73, 0.62 | 3.39, 3.23, 2.87 | 68, 70, 80 |
-| `sync_file_range` after every block (chosen) | 0.82, 0.93, 0.86 | 3.70, 3.74, 3.55 | 17, 18, 13 |
+| `sync_file_range` after every block | 0.82, 0.93, 0.86 | 3.70, 3.74, 3.55 | 17, 18, 13 |
 
 | History writes, second series | p50 | p99 | Maximum |
 |---|---|---|---|
@@ -16,6 +16,6 @@
 
 **Wrong guess.** I expected pacing to improve p99. It does not: it costs 0.1 to 0.2 ms at p50 and 0.3 to 0.7 ms at p99, partly because the unpaced runs end with data still unwritten. What it removes is the 70 ms stall of every node at once when the hot shard's segments are synced. A closed loop counts that stall as nine slow commits, but under open-loop load it delays every order that arrives meanwhile. A first series of 8 s runs with even traffic showed no such stall and no gain at all.
 
-Writing every 128 KiB was within the noise of writing every block, so the simpler rule stayed.
+Writing every 128 KiB was within the noise of writing every block. The call later showed as 15% of the history thread's CPU time, so it is now made after every 64 KiB, which is every second block.
 
 **Not tried.** `fdatasync` after each block would add about 2,200 cache flushes a second. `O_DIRECT` for history would pad each block to 4 KiB and send catch-up reads of recent blocks to the disk.

@@ -11,3 +11,17 @@
 **A snapshot inside a block.** Truncating that block and writing its start again would leave a window in which a second power cut loses events that the write-ahead log no longer has. Recovery instead installs a new segment that starts with the shortened block, by rename.
 
 **Found by a test.** After a disk stall the tail kept up to 64 written blocks until the next block was sealed, which on an idle log is never. It now shrinks as each write completes.
+
+**Encoding cost.** Nine nodes on one host encode every event nine times. CPU time per event for 3.4 million events from one node of a benchmark run (30.4 bytes each), three alternated runs on a busy VM:
+
+| Change | ns per event | Stored bytes per event |
+|---|---|---|
+| First version | 209, 210, 252 | 22.0 |
+| No second running hash, one copy for all events' bytes, one filter word per key (kept) | 170, 176, 262 | 22.0 |
+| And a reused Zstandard context | 159, 177, 239 | 22.0 |
+| And level -1 | 158, 170, 170 | 24.4 |
+| And level -5 | 171, 148, 150 | 28.6 |
+| And level -20 (later series) | 125, 96, 108 | 38.1 |
+| No compression (later series) | 63, 56, 38 | 55.9 |
+
+The aim was to halve the cost, and it was missed: the gain is about 18% in the two quiet runs and none in the third. I expected the negative levels to be several times faster, but every level that stays under 30 bytes spends about 100 ns on these short repetitive records, so level 1 stayed. A longer minimum match and smaller hash tables gained nothing.

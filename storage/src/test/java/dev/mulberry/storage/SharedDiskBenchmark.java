@@ -28,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>Arguments: an empty directory, the history events per second of each node, and the duration in seconds.
  */
 final class SharedDiskBenchmark {
-    private static final int NODE_COUNT = 9;
+    private static final int WRITER_COUNT = 9;
     private static final int SHARD_COUNT = 64;
     private static final int ORIGIN_COUNT = 3;
     private static final int HOT_SHARD_PERCENT = 30;
@@ -40,7 +40,7 @@ final class SharedDiskBenchmark {
         int eventRate = Integer.parseInt(arguments[1]);
         long durationNanos = Long.parseLong(arguments[2]) * 1_000_000_000L;
         List<Callable<long[]>> workers = new ArrayList<>();
-        for (int node = 0; node < NODE_COUNT; node++) {
+        for (int node = 0; node < WRITER_COUNT; node++) {
             FileSystem disk = new LocalFileSystem(Path.of(arguments[0], "node" + node));
             WriteAheadLog log = WriteAheadLog.open(disk, 64 << 20, (_, _, _, _) -> {});
             workers.add(() -> commitBatches(log, durationNanos));

@@ -29,6 +29,7 @@ final class LocalFile implements StorageFile {
     private final OpenMode mode;
     private final FileChannel channel;
     private final @Nullable Writeback writeback;
+    private long dirtyBytes;
     private boolean isDirectoryEntrySynced;
     private boolean hasUnsyncedChanges = true;
 
@@ -78,8 +79,10 @@ final class LocalFile implements StorageFile {
             int pieceBytes = Math.min(maxPieceBytes, length - totalBytes);
             totalBytes +=
                     channel.write(ByteBuffer.wrap(source, offset + totalBytes, pieceBytes), position + totalBytes);
-            if (writeback != null) {
+            dirtyBytes += pieceBytes;
+            if (writeback != null && dirtyBytes >= PACED_WRITE_BYTES / 2) {
                 writeback.writeDirtyPages();
+                dirtyBytes = 0;
             }
         }
     }

@@ -38,7 +38,7 @@ final class BlockCodec {
         int eventCount = block.getEventCount();
         BlockCodec codec = new BlockCodec(new byte[eventCount * PLANE_COUNT + block.getPayloadBytes()], eventCount);
         byte[] filterBits = new byte[KeyFilter.computeSizeBytes(eventCount)];
-        HistoryEvent lastEvent = codec.encodeEvents(previous, block, new KeyFilter(filterBits));
+        HistoryEvent lastEvent = codec.encodeEvents(block, new KeyFilter(filterBits));
         byte[] compressed = Zstd.compress(codec.body, COMPRESSION_LEVEL);
         BlockHeader header = new BlockHeader(
                 previous,
@@ -62,9 +62,9 @@ final class BlockCodec {
     }
 
     /** Fills the body and the filter, and returns the last event. */
-    private HistoryEvent encodeEvents(LogPosition previous, EventBatch block, KeyFilter filter) {
-        int offset = eventCount * PLANE_COUNT;
-        long runningHash = previous.runningHash();
+    private HistoryEvent encodeEvents(EventBatch block, KeyFilter filter) {
+        block.copyPayloadTo(body, eventCount * PLANE_COUNT);
+
         long timestamp = 0;
         for (int row = 0; row < eventCount; row++) {
             filter.addKeys(block.getEvent(row, event));
@@ -76,12 +76,6 @@ final class BlockCodec {
             putField(SECOND_ACCOUNT, row, event.getSecondAccount());
             putField(INSTRUMENT, row, event.getInstrument());
             putField(LENGTH, row, event.getLength());
-            event.getBuffer().getBytes(event.getOffset(), body, offset, event.getLength());
-            runningHash = RunningHash.extend(runningHash, event.getBuffer(), event.getOffset(), event.getLength());
-            offset += event.getLength();
-        }
-        if (runningHash != event.getRunningHash()) {
-            throw new IllegalStateException("running hash at index " + event.getIndex() + " does not match the events");
         }
         return event;
     }

@@ -65,6 +65,10 @@ final class EventBatch {
         return payloadBytes;
     }
 
+    void copyPayloadTo(byte[] target, int offset) {
+        payload.getBytes(0, target, offset, payloadBytes);
+    }
+
     int getSizeBytes() {
         return eventCount * ROW_WORDS * Long.BYTES + payloadBytes;
     }

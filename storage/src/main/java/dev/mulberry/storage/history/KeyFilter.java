@@ -2,27 +2,29 @@ package dev.mulberry.storage.history;
 
 import static dev.mulberry.storage.history.HistoryEvent.NO_KEY;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.agrona.collections.MutableBoolean;
 
 /**
  * A block's Bloom filter over its account and instrument keys, which lets a filtered read skip the block without
- * decompressing it. The bit positions are part of the disk format.
+ * decompressing it. All bits of a key share one word. Their positions are part of the disk format.
  */
 final class KeyFilter {
     private static final int BITS_PER_EVENT = 12;
-    private static final int PROBE_COUNT = 4;
+
     private static final long ACCOUNT = 1L << Integer.SIZE;
     private static final long INSTRUMENT = 2L << Integer.SIZE;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private final byte[] bits;
+    private final ByteBuffer words;
 
     KeyFilter(byte[] bits) {
-        this.bits = bits;
+        words = ByteBuffer.wrap(bits).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     static int computeSizeBytes(int eventCount) {
-        return Math.ceilDiv(eventCount * BITS_PER_EVENT, Byte.SIZE);
+        return Math.ceilDiv(eventCount * BITS_PER_EVENT, Long.SIZE) * Long.BYTES;
     }
 
     void addKeys(HistoryEvent event) {
@@ -40,25 +42,29 @@ final class KeyFilter {
     }
 
     private void addKey(long kind, int key) {
-        for (int probe = 0; key != NO_KEY && probe < PROBE_COUNT; probe++) {
-            int bitIndex = computeBitIndex(kind, key, probe);
-            bits[bitIndex / Byte.SIZE] |= (byte) (1 << (bitIndex % Byte.SIZE));
+        if (key != NO_KEY) {
+            long hash = hashKey(kind, key);
+            int offset = computeWordOffset(hash);
+            words.putLong(offset, words.getLong(offset) | computeMask(hash));
         }
     }
 
     private boolean mayContain(long kind, int key) {
-        for (int probe = 0; key != NO_KEY && probe < PROBE_COUNT; probe++) {
-            int bitIndex = computeBitIndex(kind, key, probe);
-            if ((bits[bitIndex / Byte.SIZE] & (1 << (bitIndex % Byte.SIZE))) == 0) {
-                return false;
-            }
-        }
-        return true;
+        long hash = hashKey(kind, key);
+        return key == NO_KEY || (~words.getLong(computeWordOffset(hash)) & computeMask(hash)) == 0;
     }
 
-    private int computeBitIndex(long kind, int key, int probe) {
-        long hash = ((kind | Integer.toUnsignedLong(key)) * PROBE_COUNT + probe) * MULTIPLIER;
-        hash = (hash ^ (hash >>> Integer.SIZE)) * MULTIPLIER;
-        return (int) Math.unsignedMultiplyHigh(hash, (long) bits.length * Byte.SIZE);
+    private int computeWordOffset(long hash) {
+        return Long.BYTES * (int) Math.unsignedMultiplyHigh(hash, words.capacity() / Long.BYTES);
+    }
+
+    /** Selects four bits, each by six bits of the hash. */
+    private static long computeMask(long hash) {
+        return (1L << (hash >>> 16)) | (1L << (hash >>> 22)) | (1L << (hash >>> 28)) | (1L << (hash >>> 34));
+    }
+
+    private static long hashKey(long kind, int key) {
+        long hash = (kind | Integer.toUnsignedLong(key)) * MULTIPLIER;
+        return (hash ^ (hash >>> Integer.SIZE)) * MULTIPLIER;
     }
 }

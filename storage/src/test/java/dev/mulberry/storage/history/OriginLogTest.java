@@ -79,13 +79,8 @@ class OriginLogTest {
     }
 
     @Test
-    void gapsAndWrongHashesAreRejected() {
+    void gapIsRejected() {
         assertThatIllegalStateException().isThrownBy(() -> run.log.append(new HistoryEvent().setPosition(2, 0)));
-
-        run.log.append(new HistoryEvent().setPosition(1, 12345));
-        run.history.sync(() -> {});
-
-        assertThatIllegalStateException().isThrownBy(run.executor::runPendingTasks);
     }
 
     @Test
