@@ -52,6 +52,7 @@ public final class Checkers {
 
     /** Records that new, empty nodes take the place of a lost site. */
     public void recordSiteReplacement(int site) {
+        logs.recordSiteReplacement(site);
         timestampChecker.forgetSite(site);
     }
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ public final class CommittedLogs {
     private final Map<LogKey, List<CommittedEvent>> eventsByLog = new HashMap<>();
     private final Set<EventId> importedIds = new HashSet<>();
     private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
+
+    private final int[] incarnations = new int[NodeId.MAX_SITE_COUNT];
 
     /** Declares the current incarnation of {@code site} lost, which allows its unconfirmed events to disappear. */
     public void declareSiteLost(int site) {
@@ -56,11 +59,17 @@ public final class CommittedLogs {
     }
 
     boolean isFromLostSite(CommittedEvent event) {
-        return event.getIncarnation() < getLossCount(event.id().origin());
+        return event.getIncarnation() < lostIncarnationCounts[event.id().origin()];
     }
 
-    int getLossCount(int site) {
-        return lostIncarnationCounts[site];
+    void recordSiteReplacement(int site) {
+        incarnations[site]++;
+    }
+
+    /** Returns a test of whether the incarnation that a site has now is lost at the time of the test. */
+    IntPredicate createLossTest() {
+        int[] current = incarnations.clone();
+        return site -> current[site] < lostIncarnationCounts[site];
     }
 
     List<CommittedEvent> getAccountEvents(int accountId) {

@@ -30,7 +30,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,7 @@ public final class SessionChecker implements SessionListener {
     }
 
     public <R extends Request> TrackedRequest<R> trackRequest(R request, int site) {
-        TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site);
+        TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site, logs.createLossTest());
         recorder.recordOccurrence("client.requests", tracked);
         requestsById.put(request.requestId(), tracked);
         checkers.recordRequest(tracked);
@@ -246,16 +245,11 @@ public final class SessionChecker implements SessionListener {
         return Optional.empty();
     }
 
-    /** A cancel follows its session from site to site, so any lost site may have been the one that accepted it. */
     private boolean mayBeLost(TrackedRequest<?> tracked) {
-        boolean hasSurvivingReport = tracked.getReports().stream()
-                .map(report -> logs.findEvent(report.eventId()))
-                .anyMatch(event -> event != null && !logs.isFromLostSite(event));
-        return !hasSurvivingReport
-                && IntStream.range(0, NodeId.MAX_SITE_COUNT)
-                        .filter(site -> site == tracked.getSite()
-                                || tracked.getRequest().isCancel())
-                        .anyMatch(site -> logs.getLossCount(site) > 0);
+        return tracked.mayHaveReachedLostSite()
+                && tracked.getReports().stream()
+                        .map(report -> logs.findEvent(report.eventId()))
+                        .allMatch(event -> event == null || logs.isFromLostSite(event));
     }
 
     private void checkReportedEvent(Report report) {

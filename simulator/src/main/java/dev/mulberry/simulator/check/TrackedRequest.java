@@ -7,6 +7,8 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A request that a client sent, and what the client has received for it so far. */
 public final class TrackedRequest<R extends Request> {
@@ -14,10 +16,12 @@ public final class TrackedRequest<R extends Request> {
     private final R request;
     private final int accountId;
     private final int site;
+    private final IntPredicate isSiteLost;
     private Reason reason = Reason.NONE;
     private boolean isFinal;
 
-    public TrackedRequest(R request, int accountId, int site) {
+    TrackedRequest(R request, int accountId, int site, IntPredicate isSiteLost) {
+        this.isSiteLost = isSiteLost;
         this.request = request;
         this.accountId = accountId;
         this.site = site;
@@ -70,6 +74,13 @@ public final class TrackedRequest<R extends Request> {
     public String toString() {
         return "account " + accountId + " at site " + NodeId.formatSiteName(site) + " " + request + " with reports "
                 + reports.stream().map(Report::type).toList();
+    }
+
+    /** A cancel follows its session from site to site, so any site may have been the one that accepted it. */
+    boolean mayHaveReachedLostSite() {
+        return request.isCancel()
+                ? IntStream.range(0, NodeId.MAX_SITE_COUNT).anyMatch(isSiteLost)
+                : isSiteLost.test(site);
     }
 
     void addReport(Report report) {

@@ -4,12 +4,14 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Crashes, power cuts and pauses. None loses synced data, so any number may overlap. */
 record ProcessFaults(Simulation simulation, RandomChoices choices) {
+    private static final Duration SLOW_DISK_LATENCY = Duration.ofMillis(40);
     private static final int MAX_DISK_CHANGE_COUNT = 150;
 
     List<FaultKind> listKinds() {
@@ -24,6 +26,7 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 new FaultKind(
                         "site_power_loss_during_disk_access",
                         () -> interruptDiskAccess(simulation.getNodes(choices.chooseSiteName()))),
+                new FaultKind("site_power_loss_during_sync", this::interruptSlowSyncs),
                 new FaultKind("pause", () -> choices.chooseNode().pause()),
                 new FaultKind("loop_count_change", this::changeLoopCounts));
     }
@@ -43,10 +46,19 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 node.start();
             }
         }
-        return () -> {
-            nodes.forEach(SimulatedNode::cutPower);
-            nodes.forEach(SimulatedNode::healAll);
-        };
+        return () -> cyclePower(nodes);
+    }
+
+    /** Slow disks widen the interval between a write and its sync, which a power loss would otherwise rarely hit. */
+    private Fault interruptSlowSyncs() {
+        List<SimulatedNode> nodes = simulation.getNodes(choices.chooseSiteName());
+        nodes.forEach(node -> node.setDiskLatency(SLOW_DISK_LATENCY));
+        return () -> cyclePower(nodes);
+    }
+
+    private static void cyclePower(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.forEach(SimulatedNode::healAll);
     }
 
     private Fault changeLoopCounts() {
