@@ -10,6 +10,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** Reads one page of the stable or the live history, and formats it in the background. */
 final class HistoryPageRead {
@@ -38,8 +39,16 @@ final class HistoryPageRead {
 
     void start() {
         if (after.countEvents() == 0 && history.getStart().countEvents() > 0) {
-            new CutSearch(history, this::readPage, failure -> step.sendReadFailure(queryId, failure))
-                    .findCompleteSuffix();
+            // Retention may advance during the search, which then has to be repeated.
+            Cursor retainedStart = history.getStart();
+            Consumer<Cursor> cutHandler = cut -> {
+                if (retainedStart.covers(history.getStart())) {
+                    readPage(cut);
+                } else {
+                    start();
+                }
+            };
+            new CutSearch(history, cutHandler, failure -> step.sendReadFailure(queryId, failure)).findCompleteSuffix();
         } else {
             readPage(after);
         }

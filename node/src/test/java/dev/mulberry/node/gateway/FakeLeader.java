@@ -2,10 +2,7 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.EntryWriter;
-import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
@@ -14,63 +11,44 @@ import dev.mulberry.node.runtime.FixedLoopContext;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
-import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.InMemoryLeader;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.raft.SnapshotMetadata;
-import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.RunningHash;
-import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.HistorySettings;
-import dev.mulberry.storage.history.ShardHistory;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A shard leader with the real engine, history and feed service, whose log commits each entry after one step. */
-final class FakeLeader implements Shard, EngineListener {
+final class FakeLeader extends InMemoryLeader {
     boolean committing = true;
     boolean stamping = true;
     int maxCommandsPerStep = Integer.MAX_VALUE;
 
-    private final ManualExecutor executor = new ManualExecutor();
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
     private final List<byte[]> ownEvents = new ArrayList<>();
     private final List<Long> runningHashes = new ArrayList<>(List.of(RunningHash.INITIAL));
     private final FakeVenue venue;
     private final int site;
     private final int shardId;
-    private final ShardEngine engine;
-    private final ShardHistory history;
+
     private NodeContext node;
     private RaftGroup raftGroup;
     private FeedService service;
     private int term;
 
     FakeLeader(FakeVenue venue, int site, int shardId) {
+        super(site, shardId, FakeVenue.BUFFER_SCALE);
         this.venue = venue;
         this.site = site;
         this.shardId = shardId;
-        engine = new ShardEngine(EngineSettings.createDefault(site, 3), this);
-        try {
-            history = ShardHistory.open(
-                    new MemoryFileSystem(),
-                    executor,
-                    HistorySettings.DEFAULT.scaleDown(FakeVenue.BUFFER_SCALE),
-                    shardId,
-                    Collections.nCopies(3, dev.mulberry.storage.history.LogPosition.START),
-                    () -> {});
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+
         electLeader();
     }
 
@@ -194,23 +172,8 @@ final class FakeLeader implements Shard, EngineListener {
     }
 
     @Override
-    public ShardEngine getEngine() {
-        return engine;
-    }
-
-    @Override
-    public ShardHistory getHistory() {
-        return history;
-    }
-
-    @Override
     public RaftGroup getRaftGroup() {
         return raftGroup;
-    }
-
-    @Override
-    public boolean isLeader() {
-        return true;
     }
 
     @Override
