@@ -161,8 +161,12 @@ final class Subscription {
         LogProgress relayCopy = relay.getView(origin).log();
         boolean isRelayAhead = relayCopy.committedIndex() > queue.getReceivedIndex() && !isBehind(relayCopy);
         boolean isDirectStalled = !hasProgressed && !direct.isHeardSince(nowNanos - MISSED_HEARTBEAT_NANOS);
-        boolean isDirectUnusable =
-                (isDirectStalled && isRelayAhead) || direct.isTimedOut(nowNanos) || direct.isRetired(engine);
+        // Until a replacement has joined, it may not have the end of its predecessor's log.
+        boolean isOriginRetired = origin == direct.getSite() && engine.isRetired(origin, engine.getIncarnation(origin));
+        boolean isDirectUnusable = isOriginRetired
+                || (isDirectStalled && isRelayAhead)
+                || direct.isTimedOut(nowNanos)
+                || direct.isRetired(engine);
         return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;
     }
 

@@ -131,6 +131,27 @@ class SiteLossTest {
         assertThat(tryFill(C)).isTrue();
     }
 
+    @Test
+    void survivorGetsTheEndOfTheRetiredLogFromTheOtherSurvivorAndNotFromTheReplacement() {
+        sites.network.cutLink(B, C);
+        sites.measureConfirmation(C);
+        sites.network.isolateSite(C);
+        sites.network.cutDirection(A, B);
+        sites.orderSiteState(C, new SiteState(1, false));
+        sites.waitUntil(() -> sites.getEngine(A).isAdmitted(C, 1));
+        sites.restartSite(C, List.of());
+        sites.network.healLinks();
+        sites.network.cutDirection(A, B);
+        sites.waitUntil(() -> sites.getEngine(C).isAdmitted(C, 1));
+        sites.network.cutDirection(A, C);
+        sites.advanceMillis(500);
+
+        sites.network.healLinks();
+        sites.network.cutDirection(A, C);
+
+        sites.waitUntil(() -> sites.getEngine(B).getIncarnation(C) == 1);
+    }
+
     private void replaceSite(int site, int newIncarnation) {
         sites.runLoad(50, 1);
         sites.network.isolateSite(site);
