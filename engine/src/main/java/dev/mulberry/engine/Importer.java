@@ -49,12 +49,15 @@ final class Importer {
         command.wrap(buffer, offset, ImportCommandDecoder.BLOCK_LENGTH, ImportCommandDecoder.SCHEMA_VERSION);
         int origin = command.origin();
         int start = offset + EVENTS_OFFSET;
+        if (Math.max(origin, command.sourceSite()) >= state.settings().siteCount()) {
+            listener.onImport(origin, command.sourceSite(), ImportResult.REFUSED);
+            return 0;
+        }
         long previousIndex = logs.getLastIndex(origin);
         ImportResult result;
         if (start > limit || command.eventsLength() != limit - start || command.firstIndex() < 1) {
             result = ImportResult.CORRUPT;
-        } else if (origin >= state.settings().siteCount()
-                || membership.isRetired(command.sourceSite(), command.sourceIncarnation())) {
+        } else if (membership.isRetired(command.sourceSite(), command.sourceIncarnation())) {
             result = ImportResult.REFUSED;
         } else if (command.firstIndex() > previousIndex + 1) {
             result = ImportResult.GAP;

@@ -29,7 +29,7 @@ public final class ShardEngine {
 
     public ShardEngine(EngineSettings settings, EngineListener listener) {
         state = ShardState.createEmpty(settings);
-        orders = new WaitingOrders(state.store());
+        orders = new WaitingOrders(state.store(), state.books());
         processor = new EntryProcessor(state, orders, listener);
         queries = new ShardQueries(state);
     }

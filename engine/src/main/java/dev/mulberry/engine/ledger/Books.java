@@ -20,6 +20,7 @@ public final class Books {
     private static final int REPLENISHED = LAYOUT.addInt();
     private static final int MINIMUM_COUNT = LAYOUT.addInt();
     private static final int POSTING_ROOT = LAYOUT.addInt();
+    private static final int ORDER_ROOT = LAYOUT.addInt();
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
 
     private final KeyedRows rows;
@@ -82,6 +83,15 @@ public final class Books {
         }
     }
 
+    public boolean hasWaitingOrders(int book) {
+        return table.getInt(book, ORDER_ROOT) != NO_ROW;
+    }
+
+    /** Creates the trees of the waiting orders, whose roots are in the books' rows. */
+    public Treaps createOrderTrees(Table orders, Treaps.Columns columns) {
+        return new Treaps(table, ORDER_ROOT, orders, columns);
+    }
+
     public boolean hasReplenishedBook() {
         return !replenishedBooks.isEmpty();
     }
@@ -90,6 +100,13 @@ public final class Books {
         int book = (int) replenishedBooks.removeHead();
         table.setInt(book, REPLENISHED, 0);
         return book;
+    }
+
+    /** Notes a change that matters only to waiting orders. */
+    void markRematchable(int book) {
+        if (hasWaitingOrders(book)) {
+            markReplenished(book);
+        }
     }
 
     Treaps createPostingTrees(Table postings, Treaps.Columns columns) {

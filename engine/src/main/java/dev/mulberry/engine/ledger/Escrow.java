@@ -7,6 +7,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public final class Escrow {
     private final Postings postings;
     private final Transitions transitions;
     private final Table table;
-    private final Table shardTotals;
+    private final SmallTable shardTotals;
     private final int localSite;
     private final long[] weights = new long[Postings.WEIGHT_COUNT];
     private final long[] balances = new long[BALANCE_COUNT];
@@ -51,7 +52,7 @@ public final class Escrow {
         this.transitions = transitions;
         this.localSite = localSite;
         table = postings.getTable();
-        shardTotals = store.createTable(BALANCE_COUNT);
+        shardTotals = store.createSmallTable(1, BALANCE_COUNT);
     }
 
     /** Returns the posting, with all transitions applied, or {@code NO_ROW}. */
@@ -180,7 +181,16 @@ public final class Escrow {
 
     void fill(int posting, int site, long quantity) {
         moveBalance(posting, SHARES + site, FILLED, quantity);
-        verifyAndIndex(posting);
+        if (postings.getMinQuantity(posting) > 0 || !verifyAndWeigh(posting)) {
+            verifyAndIndex(posting);
+            return;
+        }
+        // The usual case: the change of the weights is known without reading the old ones from the tree.
+        for (int weight = 0; weight < Postings.WEIGHT_COUNT; weight++) {
+            weights[weight] =
+                    weight == site || (weight == Postings.WEIGHT_TRADABLE && site == localSite) ? quantity : 0;
+        }
+        postings.subtractWeights(posting, weights);
     }
 
     void transfer(int posting, int giver, int recipient, long quantity) {
@@ -198,12 +208,12 @@ public final class Escrow {
             increase = requireNonNegative(posting, amended.get(EventField.QUANTITY) - getPostedQuantity(posting));
             issueQuantity(posting, increase);
             addBalance(posting, SHARES + home, increase);
-            postings.setFlag(posting, Postings.FLAG_FROZEN, false);
+            setFlag(posting, Postings.FLAG_FROZEN, false);
         }
         if (increase > 0 || amended.get(EventField.PRICE) != postings.getPrice(posting)) {
-            postings.reposition(posting, amended.get(EventField.PRICE), amended.getTimestamp());
+            verifyAndWeigh(posting);
+            postings.reposition(posting, amended.get(EventField.PRICE), amended.getTimestamp(), weights);
         }
-        verifyAndIndex(posting);
     }
 
     /** Registers a park or release whose outcome is not known. The custodian locks the quantity meanwhile. */
@@ -250,6 +260,15 @@ public final class Escrow {
 
     /** Checks the equation, updates the book's sums and queues any event that this site now owes. */
     private void verifyAndIndex(int posting) {
+        boolean offered = verifyAndWeigh(posting);
+        postings.setWeights(posting, weights);
+        if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
+            postings.queueReview(posting);
+        }
+    }
+
+    /** Checks the equation, computes {@link #weights}, and returns whether the posting is offered. */
+    private boolean verifyAndWeigh(int posting) {
         table.readCells(posting, Postings.BALANCES, balances);
         long sum = 0;
         for (int balance = FILLED; balance < LOCKED_SHARE; balance++) {
@@ -266,10 +285,7 @@ public final class Escrow {
         }
         weights[Postings.WEIGHT_TRADABLE] = offered && isValidFillSize(posting, spendable) ? spendable : 0;
         weights[Postings.WEIGHT_OFFERED] = offered ? 1 : 0;
-        postings.setWeights(posting, weights);
-        if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
-            postings.queueReview(posting);
-        }
+        return offered;
     }
 
     private void issueQuantity(int posting, long quantity) {

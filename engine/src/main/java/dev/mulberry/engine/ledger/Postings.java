@@ -203,9 +203,7 @@ public final class Postings extends RequestRows {
                 getRequestId(posting),
                 filledQuantity,
                 0);
-        if (books.hasMinimums(getBook(posting))) {
-            books.markReplenished(getBook(posting));
-        }
+        rematchIfMinimums(posting);
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(getBook(posting), -1);
             minimumCount.add(-1);
@@ -215,16 +213,22 @@ public final class Postings extends RequestRows {
         deleteRow(posting);
     }
 
-    /** Gives the posting a new price and time priority. The caller then restores its weights. */
-    void reposition(int posting, long price, long timestamp) {
-        trees.remove(getBook(posting), posting);
-        trees.insert(getBook(posting), posting, Books.computeRank(getSide(posting), price), timestamp);
+    /** Gives the posting, whose weights are {@code weights}, a new price and time priority. */
+    void reposition(int posting, long price, long timestamp, long[] weights) {
+        trees.move(getBook(posting), posting, Books.computeRank(getSide(posting), price), timestamp, weights);
+        books.markRematchable(getBook(posting));
+    }
+
+    void subtractWeights(int posting, long[] weights) {
+        trees.addWeights(posting, weights, -1);
+        rematchIfMinimums(posting);
     }
 
     void setWeights(int posting, long[] weights) {
-        // With minimums, less of one posting can make an order fillable too.
-        if (trees.setWeights(posting, weights) || (minimumCount.get() > 0 && books.hasMinimums(getBook(posting)))) {
+        if (trees.setWeights(posting, weights)) {
             books.markReplenished(getBook(posting));
+        } else {
+            rematchIfMinimums(posting);
         }
     }
 
@@ -242,5 +246,12 @@ public final class Postings extends RequestRows {
 
     void raiseLastAmendId(int posting, long requestId) {
         table.set(posting, LAST_AMEND_ID, Math.max(getLastAmendId(posting), requestId));
+    }
+
+    /** With minimums, less of one posting can make an order fillable too. */
+    private void rematchIfMinimums(int posting) {
+        if (minimumCount.get() > 0 && books.hasMinimums(getBook(posting))) {
+            books.markRematchable(getBook(posting));
+        }
     }
 }

@@ -8,8 +8,8 @@ import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.engine.state.Table;
 import java.util.Arrays;
 
 /**
@@ -44,7 +44,7 @@ public final class Reserves {
     private static final int MOVE_RECIPIENT = MOVE_LAYOUT.addLong();
     private static final int MOVE_QUANTITY = MOVE_LAYOUT.addLong();
 
-    private final Table custodians;
+    private final SmallTable custodians;
 
     /** By custodian. Bounded, because a custodian that reaches no peer logs no move. */
     private final RowQueue[] undecidedMoves = new RowQueue[MAX_SITE_COUNT];
@@ -55,7 +55,7 @@ public final class Reserves {
     private final int localSite;
 
     Reserves(StateStore store, OriginLogs logs, Membership membership, Escrow escrow, int localSite) {
-        custodians = store.createTable(LAYOUT.getWidth());
+        custodians = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
         Arrays.setAll(undecidedMoves, _ -> new RowQueue(store, MOVE_LAYOUT.getWidth()));
         this.logs = logs;
         this.membership = membership;

@@ -3,9 +3,11 @@ package dev.mulberry.engine.matching;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
@@ -37,10 +39,15 @@ public final class WaitingOrders extends RequestRows {
     private final CircularLists accountLists;
     private final Table bookTotals;
 
-    public WaitingOrders(StateStore store) {
+    /** The first key of {@link #timers}, which is read after every command. */
+    private final Scalar nextTimerNanos;
+
+    public WaitingOrders(StateStore store, Books books) {
         super(store, LAYOUT);
-        priorityTrees = new Treaps(store, table, PRIORITY_COLUMNS);
+        priorityTrees = books.createOrderTrees(table, PRIORITY_COLUMNS);
         timers = new Treaps(store, table, TIMER_COLUMNS);
+        nextTimerNanos = store.createScalar();
+        nextTimerNanos.set(NEVER);
         accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         bookTotals = store.createTable(BOOK_TIMER_COUNT + 1);
     }
@@ -145,6 +152,8 @@ public final class WaitingOrders extends RequestRows {
             timers.insert(TIMER_TREE, row, timeNanos, getTimestamp(row));
             bookTotals.add(getBook(row), BOOK_TIMER_COUNT, 1);
         }
+        int first = findNextTimer();
+        nextTimerNanos.set(first == NO_ROW ? NEVER : timers.getMajorKey(first));
     }
 
     /** Returns the order with the earliest timer, or {@code NO_ROW}. */
@@ -153,8 +162,7 @@ public final class WaitingOrders extends RequestRows {
     }
 
     public long getNextTimerNanos() {
-        int row = findNextTimer();
-        return row == NO_ROW ? NEVER : timers.getMajorKey(row);
+        return nextTimerNanos.get();
     }
 
     private void setRemaining(int row, long remaining) {

@@ -217,9 +217,16 @@ public final class OrderQueue {
         return state.contacts().getMaxRoundTripNanos(state.getLocalSite()) + RETRY_MARGIN_NANOS;
     }
 
+    /** While a site is retired, a release takes effect at once, so the refill after a fill can let the order go on. */
     private void matchOrder(Order order) {
-        matcher.match(order);
-        mover.flush();
+        long filledBefore;
+        do {
+            filledBefore = order.getFilled();
+            matcher.match(order);
+            mover.flush();
+        } while (order.getRemaining() > 0
+                && order.getFilled() > filledBefore
+                && state.membership().hasClosedPeer(state.getLocalSite()));
     }
 
     private void onLocalFill(int posting) {

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.policy;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.Postings;
@@ -7,6 +9,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
 
@@ -45,6 +48,7 @@ final class Parker {
     private final Table reviewNanos;
 
     private final RowQueue reviewQueue;
+    private final Scalar nextReviewNanos;
 
     Parker(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
         this.state = state;
@@ -54,6 +58,8 @@ final class Parker {
         this.orders = orders;
         this.forecast = forecast;
         this.mover = mover;
+        nextReviewNanos = state.store().createScalar();
+        nextReviewNanos.set(Long.MAX_VALUE);
         localSite = state.getLocalSite();
         reviewNanos = state.store().createTable(1);
         reviewQueue = new RowQueue(state.store(), 1);
@@ -81,19 +87,19 @@ final class Parker {
                     0,
                     Math.ceilDiv(state.clock().getShardTimeNanos() + getIntervalNanos(), gridNanos) * gridNanos);
             reviewQueue.append(book);
+            updateNextReview();
         }
     }
 
     long getNextReviewNanos() {
-        return reviewQueue.isEmpty()
-                ? Long.MAX_VALUE
-                : reviewNanos.get(reviewQueue.getInt(reviewQueue.getHead(), 0), 0);
+        return nextReviewNanos.get();
     }
 
     /** Reviews the book that is due first. It is reviewed again while falling demand could free enough to park. */
     void reviewNextBook() {
         int book = (int) reviewQueue.removeHead();
         reviewNanos.set(book, 0, 0);
+        updateNextReview();
         long holding = trees.getTotal(book, localSite);
         long minSurplus = (long) (holding * MIN_SURPLUS_FRACTION);
         long idleShare = (long) (holding * getKeptFraction());
@@ -121,6 +127,11 @@ final class Parker {
         }
         mover.flush();
         return parked > 0;
+    }
+
+    private void updateNextReview() {
+        int head = reviewQueue.getHead();
+        nextReviewNanos.set(head == NO_ROW ? Long.MAX_VALUE : reviewNanos.get(reviewQueue.getInt(head, 0), 0));
     }
 
     private double getKeptFraction() {

@@ -3,8 +3,8 @@ package dev.mulberry.engine.site;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.engine.state.Table;
 
 /** The leader's logged observations of the links to the peers. They steer policy and never affect safety. */
 public final class Contacts {
@@ -16,11 +16,11 @@ public final class Contacts {
     private static final int ROUND_TRIP_NANOS = LAYOUT.addLong();
     private static final int SILENT_SINCE_NANOS = LAYOUT.addLong();
 
-    private final Table sites;
+    private final SmallTable sites;
     private final Membership membership;
 
     public Contacts(StateStore store, Membership membership) {
-        sites = store.createTable(LAYOUT.getWidth());
+        sites = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
         this.membership = membership;
     }
 

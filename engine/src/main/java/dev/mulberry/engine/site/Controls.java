@@ -4,8 +4,8 @@ import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.engine.state.Table;
 
 /** This shard's copy of the site's operator controls, and the accounts' cancel-on-disconnect timeouts. */
 public final class Controls {
@@ -19,7 +19,7 @@ public final class Controls {
     private final IntMap haltedInstruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
-    private final Table policyValues;
+    private final SmallTable policyValues;
 
     public Controls(StateStore store) {
         version = store.createScalar();
@@ -27,7 +27,7 @@ public final class Controls {
         haltedInstruments = new IntMap(store);
         disabledAccounts = new IntMap(store);
         disconnectTimeoutsMillis = new IntMap(store);
-        policyValues = store.createTable(1);
+        policyValues = store.createSmallTable(PARK_IDLE_MILLIS + 1, 1);
         setPolicySettings(PolicySettings.DEFAULT);
     }
 

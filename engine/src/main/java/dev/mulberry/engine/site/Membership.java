@@ -4,6 +4,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
@@ -14,14 +15,14 @@ import dev.mulberry.engine.state.Table;
  */
 public final class Membership {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final int INCARNATION = LAYOUT.addInt();
-    private static final int RETIRED_INCARNATION_COUNT = LAYOUT.addInt();
-    private static final int ADMITTED_INCARNATION = LAYOUT.addInt();
-    private static final int RETIRE_VOTERS = LAYOUT.addInt();
-    private static final int JOIN_VOTERS = LAYOUT.addInt();
+    private static final int INCARNATION = LAYOUT.addLong();
+    private static final int RETIRED_INCARNATION_COUNT = LAYOUT.addLong();
+    private static final int ADMITTED_INCARNATION = LAYOUT.addLong();
+    private static final int RETIRE_VOTERS = LAYOUT.addLong();
+    private static final int JOIN_VOTERS = LAYOUT.addLong();
     private static final int JOIN_TIMESTAMP = LAYOUT.addLong();
 
-    private final Table sites;
+    private final SmallTable sites;
     private final Table cutoffsByIncarnation;
     private final Scalar localIncarnation;
     private final OriginLogs logs;
@@ -29,7 +30,7 @@ public final class Membership {
     private final int siteCount;
 
     public Membership(StateStore store, OriginLogs logs, int localSite, int siteCount) {
-        sites = store.createTable(LAYOUT.getWidth());
+        sites = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
         cutoffsByIncarnation = store.createTable(MAX_SITE_COUNT);
         localIncarnation = store.createScalar();
         this.logs = logs;
@@ -144,8 +145,8 @@ public final class Membership {
         orderRetirement(site, getIncarnation(site));
         cutoffsByIncarnation.set(getIncarnation(site), site, logs.getLastIndex(site));
         // Only the closed site can have voted to retire a survivor, and its replacement must not inherit that vote.
-        sites.setInt(Sites.getFirstPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
-        sites.setInt(Sites.getSecondPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        sites.set(Sites.getFirstPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        sites.set(Sites.getSecondPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
         return true;
     }
 
@@ -154,9 +155,9 @@ public final class Membership {
         raiseValue(site, ADMITTED_INCARNATION, getIncarnation(site) + 1);
         sites.set(site, JOIN_TIMESTAMP, Math.max(sites.get(site, JOIN_TIMESTAMP), timestamp));
         if (addVote(site, JOIN_VOTERS, voter)) {
-            sites.addInt(site, INCARNATION, 1);
-            sites.setInt(site, RETIRE_VOTERS, Sites.EMPTY_SET);
-            sites.setInt(site, JOIN_VOTERS, Sites.EMPTY_SET);
+            sites.add(site, INCARNATION, 1);
+            sites.set(site, RETIRE_VOTERS, Sites.EMPTY_SET);
+            sites.set(site, JOIN_VOTERS, Sites.EMPTY_SET);
         }
     }
 
@@ -171,11 +172,11 @@ public final class Membership {
     /** Returns whether both peers of {@code site} have now voted. */
     private boolean addVote(int site, int votersColumn, int voter) {
         int voters = sites.getInt(site, votersColumn) | Sites.toSet(voter);
-        sites.setInt(site, votersColumn, voters);
+        sites.set(site, votersColumn, voters);
         return voters == Sites.getPeerSet(site);
     }
 
     private void raiseValue(int site, int column, int minimum) {
-        sites.setInt(site, column, Math.max(sites.getInt(site, column), minimum));
+        sites.set(site, column, Math.max(sites.getInt(site, column), minimum));
     }
 }

@@ -6,8 +6,8 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.engine.state.Table;
 import dev.mulberry.storage.RunningHash;
 
 /** The end of each origin log at this site, and how much of each log every site has acknowledged. */
@@ -18,11 +18,11 @@ public final class OriginLogs {
     private static final int LAST_TIMESTAMP = LAYOUT.addLong();
     private static final int IMPORTED_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    private final Table table;
+    private final SmallTable table;
     private final int localSite;
 
     public OriginLogs(StateStore store, int localSite) {
-        table = store.createTable(LAYOUT.getWidth());
+        table = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
         this.localSite = localSite;
     }
 

@@ -14,6 +14,9 @@ public final class StateStore {
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
     private final List<Table> tables = new ArrayList<>();
     private final List<Scalar> scalars = new ArrayList<>();
+    private final List<SmallTable> smallTables = new ArrayList<>();
+
+    /** Carries the scalars and then the cells of the small tables into and out of snapshots. */
     private final Table scalarValues = createTable(1);
 
     public Table createTable(int width) {
@@ -22,14 +25,25 @@ public final class StateStore {
         return table;
     }
 
+    public SmallTable createSmallTable(int rowCount, int width) {
+        smallTables.add(new SmallTable(rowCount, width));
+        return smallTables.getLast();
+    }
+
     public Scalar createScalar() {
         scalars.add(new Scalar());
         return scalars.getLast();
     }
 
     public StateSnapshot captureSnapshot() {
-        for (int row = 0; row < scalars.size(); row++) {
-            scalarValues.set(row, 0, scalars.get(row).get());
+        int row = 0;
+        for (Scalar scalar : scalars) {
+            scalarValues.set(row++, 0, scalar.get());
+        }
+        for (SmallTable table : smallTables) {
+            for (long cell : table.getCells()) {
+                scalarValues.set(row++, 0, cell);
+            }
         }
         long[][][] pages = new long[tables.size()][][];
         for (int index = 0; index < pages.length; index++) {
@@ -41,14 +55,23 @@ public final class StateStore {
     /** Replaces the content of every table with that of a snapshot. */
     public void restore(InputStream input) throws IOException {
         StateSnapshot.readTables(input, computeLayoutHash(), tables);
-        for (int row = 0; row < scalars.size(); row++) {
-            scalars.get(row).set(scalarValues.get(row, 0));
+        int row = 0;
+        for (Scalar scalar : scalars) {
+            scalar.set(scalarValues.get(row++, 0));
+        }
+        for (SmallTable table : smallTables) {
+            for (int cell = 0; cell < table.getCells().length; cell++) {
+                table.getCells()[cell] = scalarValues.get(row++, 0);
+            }
         }
     }
 
     /** Catches a change of layout that was released without a new format version. */
     private int computeLayoutHash() {
         int hash = scalars.size();
+        for (SmallTable table : smallTables) {
+            hash = 31 * hash + table.getCells().length;
+        }
         for (Table table : tables) {
             hash = 31 * hash + table.getPageLongs();
         }

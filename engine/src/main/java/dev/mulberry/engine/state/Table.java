@@ -81,21 +81,14 @@ public final class Table {
         System.arraycopy(pages[row >>> pageShift], (row & rowMask) * width + firstColumn, target, 0, target.length);
     }
 
-    /** Adds {@code factor} times consecutive cells, of a row no higher than a written one, to {@code sums}. */
-    void accumulateCells(int row, int firstColumn, int factor, long[] sums) {
-        long[] page = pages[row >>> pageShift];
-        int start = (row & rowMask) * width + firstColumn;
-        for (int index = 0; index < sums.length; index++) {
-            sums[index] += factor * page[start + index];
-        }
+    /** Returns the page, for reading, of a row no higher than a written one. A loop then indexes it directly. */
+    long[] getPage(int row) {
+        return pages[row >>> pageShift];
     }
 
-    void addToCells(int row, int firstColumn, long[] deltas) {
-        long[] page = getWritablePage(row);
-        int start = (row & rowMask) * width + firstColumn;
-        for (int index = 0; index < deltas.length; index++) {
-            page[start + index] += deltas[index];
-        }
+    /** Returns the index of the row's column 0 in its page. */
+    int getOffset(int row) {
+        return (row & rowMask) * width;
     }
 
     void clearRow(int row) {
@@ -153,7 +146,7 @@ public final class Table {
         return page != ZERO_PAGE;
     }
 
-    private long[] getWritablePage(int row) {
+    long[] getWritablePage(int row) {
         int pageIndex = row >>> pageShift;
         return pageIndex < writable.length && writable[pageIndex] ? pages[pageIndex] : acquirePage(pageIndex);
     }

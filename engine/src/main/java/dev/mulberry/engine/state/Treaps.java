@@ -2,6 +2,8 @@ package dev.mulberry.engine.state;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import java.util.Arrays;
+
 /**
  * Numbered search trees threaded through the rows of another table, ordered by (major key, minor key).
  *
@@ -10,25 +12,30 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
  * deterministic and independent of the keys.
  */
 public final class Treaps {
-    /** The columns that the trees occupy in each row. */
-    public record Columns(int majorKey, int minorKey, int left, int right, int parent, int firstSum, int weightCount) {
+    /** The consecutive columns that the trees occupy in each row. */
+    public record Columns(int first, int weightCount) {
         public static Columns addTo(RowLayout layout, int weightCount) {
-            return new Columns(
-                    layout.addLong(),
-                    layout.addLong(),
-                    layout.addInt(),
-                    layout.addInt(),
-                    layout.addInt(),
-                    layout.addLongs(weightCount),
-                    weightCount);
+            return new Columns(layout.addLongs(SUMS + weightCount), weightCount);
         }
     }
+
+    private static final int MINOR_KEY = 0;
+    private static final int MAJOR_KEY = 1;
+    private static final int CHILDREN = 2;
+    private static final int PARENT = 3;
+    private static final int SUMS = 4;
+
+    /** The halves of {@link #CHILDREN}. */
+    private static final int LEFT = 0;
+
+    private static final int RIGHT = 1;
+    private static final long[] NO_WEIGHTS = {};
 
     private final Table roots;
     private final int rootColumn;
     private final Table rows;
-    private final Columns columns;
-    private final long[] zeroWeights;
+    private final int firstColumn;
+    private final int weightCount;
     private final long[] weightChanges;
 
     public Treaps(StateStore store, Table rows, Columns columns) {
@@ -40,70 +47,63 @@ public final class Treaps {
         this.roots = roots;
         this.rootColumn = rootColumn;
         this.rows = rows;
-        this.columns = columns;
-        zeroWeights = new long[columns.weightCount];
+        firstColumn = columns.first;
+        weightCount = columns.weightCount;
         weightChanges = new long[columns.weightCount];
     }
 
     public long getMajorKey(int row) {
-        return rows.get(row, columns.majorKey);
+        return rows.get(row, firstColumn + MAJOR_KEY);
     }
 
     public long getMinorKey(int row) {
-        return rows.get(row, columns.minorKey);
+        return rows.get(row, firstColumn + MINOR_KEY);
     }
 
     /** Inserts {@code row}, with zero weights, after any rows with equal keys. */
     public void insert(int tree, int row, long majorKey, long minorKey) {
-        rows.set(row, columns.majorKey, majorKey);
-        rows.set(row, columns.minorKey, minorKey);
-        int parent = NO_ROW;
-        int childColumn = columns.left;
-        for (int node = getRoot(tree); node != NO_ROW; node = rows.getInt(node, childColumn)) {
-            long nodeKey = getMajorKey(node);
-            boolean precedes = majorKey == nodeKey ? minorKey < getMinorKey(node) : majorKey < nodeKey;
-            childColumn = precedes ? columns.left : columns.right;
-            parent = node;
-        }
-        setChild(tree, parent, childColumn, row);
-        long priority = computePriority(row);
-        while (getParent(row) != NO_ROW && priority > computePriority(getParent(row))) {
-            rotateUp(tree, row);
-        }
+        insertWithWeights(tree, row, majorKey, minorKey, NO_WEIGHTS);
+    }
+
+    /** Gives new keys to a row whose weights are {@code weights}. */
+    public void move(int tree, int row, long majorKey, long minorKey, long[] weights) {
+        addWeights(row, weights, -1);
+        unlinkWeightless(tree, row);
+        insertWithWeights(tree, row, majorKey, minorKey, weights);
     }
 
     /** Removes {@code row} and zeroes its weights. */
     public void remove(int tree, int row) {
-        setWeights(row, zeroWeights);
-        while (getLeft(row) != NO_ROW && getRight(row) != NO_ROW) {
-            rotateUp(
-                    tree,
-                    computePriority(getLeft(row)) > computePriority(getRight(row)) ? getLeft(row) : getRight(row));
-        }
-        replaceSubtree(tree, row, getLeft(row) != NO_ROW ? getLeft(row) : getRight(row));
-        rows.setInt(row, columns.left, NO_ROW);
-        rows.setInt(row, columns.right, NO_ROW);
-        for (int weight = 0; weight < columns.weightCount; weight++) {
-            rows.set(row, columns.firstSum + weight, 0);
-        }
+        readWeights(row);
+        addWeights(row, weightChanges, -1);
+        unlinkWeightless(tree, row);
     }
 
     /** Sets the weights of a row that is in a tree, and returns whether any of them grew. */
     public boolean setWeights(int row, long[] weights) {
-        System.arraycopy(weights, 0, weightChanges, 0, weights.length);
-        rows.accumulateCells(row, columns.firstSum, -1, weightChanges);
-        rows.accumulateCells(getLeft(row), columns.firstSum, 1, weightChanges);
-        rows.accumulateCells(getRight(row), columns.firstSum, 1, weightChanges);
+        readWeights(row);
         boolean changed = false;
         boolean grew = false;
-        for (long change : weightChanges) {
-            changed |= change != 0;
-            grew |= change > 0;
+        for (int weight = 0; weight < weightCount; weight++) {
+            weightChanges[weight] = weights[weight] - weightChanges[weight];
+            changed |= weightChanges[weight] != 0;
+            grew |= weightChanges[weight] > 0;
         }
-        for (int node = row; changed && node != NO_ROW; node = getParent(node)) {
-            rows.addToCells(node, columns.firstSum, weightChanges);
+        if (changed) {
+            addWeights(row, weightChanges, 1);
         }
         return grew;
+    }
+
+    /** Adds {@code sign} times {@code changes} to a row's weights. Unlike {@link #setWeights}, it reads no child. */
+    public void addWeights(int row, long[] changes, int sign) {
+        int node = row;
+        while (node != NO_ROW) {
+            long[] page = rows.getWritablePage(node);
+            int start = rows.getOffset(node) + firstColumn;
+            node = (int) page[start + PARENT];
+            addToSums(page, start, changes, sign);
+        }
     }
 
     public long getTotal(int tree, int weight) {
@@ -169,21 +169,81 @@ public final class Treaps {
         return searchByPrefixSum(getRight(node), weight, 0);
     }
 
+    private void insertWithWeights(int tree, int row, long majorKey, long minorKey, long[] weights) {
+        int parent = NO_ROW;
+        int side = LEFT;
+        int node = getRoot(tree);
+        while (node != NO_ROW) {
+            long[] page = rows.getWritablePage(node);
+            int start = rows.getOffset(node) + firstColumn;
+            long nodeKey = page[start + MAJOR_KEY];
+            side = (majorKey == nodeKey ? minorKey < page[start + MINOR_KEY] : majorKey < nodeKey) ? LEFT : RIGHT;
+            parent = node;
+            node = (int) (page[start + CHILDREN] >> (side * Integer.SIZE));
+            addToSums(page, start, weights, 1);
+        }
+        long[] page = rows.getWritablePage(row);
+        int start = rows.getOffset(row) + firstColumn;
+        page[start + MAJOR_KEY] = majorKey;
+        page[start + MINOR_KEY] = minorKey;
+        addToSums(page, start, weights, 1);
+        setChild(tree, parent, side, row);
+        long priority = computePriority(row);
+        while (getParent(row) != NO_ROW && priority > computePriority(getParent(row))) {
+            rotateUp(tree, row);
+        }
+    }
+
+    private void unlinkWeightless(int tree, int row) {
+        while (getLeft(row) != NO_ROW && getRight(row) != NO_ROW) {
+            int side = computePriority(getLeft(row)) > computePriority(getRight(row)) ? LEFT : RIGHT;
+            rotateUp(tree, getChild(row, side));
+        }
+        replaceSubtree(tree, row, getLeft(row) != NO_ROW ? getLeft(row) : getRight(row));
+        int start = rows.getOffset(row) + firstColumn;
+        Arrays.fill(rows.getWritablePage(row), start + CHILDREN, start + SUMS + weightCount, 0);
+    }
+
+    /** Reads the row's own weights into {@link #weightChanges}. */
+    private void readWeights(int row) {
+        int left = getLeft(row);
+        int right = getRight(row);
+        long[] page = rows.getPage(row);
+        long[] leftPage = rows.getPage(left);
+        long[] rightPage = rows.getPage(right);
+        for (int weight = 0; weight < weightCount; weight++) {
+            int column = firstColumn + SUMS + weight;
+            weightChanges[weight] = page[rows.getOffset(row) + column]
+                    - leftPage[rows.getOffset(left) + column]
+                    - rightPage[rows.getOffset(right) + column];
+        }
+    }
+
+    private static void addToSums(long[] page, int start, long[] weights, int sign) {
+        for (int weight = 0; weight < weights.length; weight++) {
+            page[start + SUMS + weight] += sign * weights[weight];
+        }
+    }
+
     private int searchByPrefixSum(int subtree, int weight, long sum) {
+        if (getSum(subtree, weight) <= sum) {
+            return NO_ROW;
+        }
         long remaining = sum;
         int node = subtree;
-        while (getSum(node, weight) > remaining) {
-            if (getSum(getLeft(node), weight) > remaining) {
-                node = getLeft(node);
+        while (true) {
+            int left = getLeft(node);
+            if (getSum(left, weight) > remaining) {
+                node = left;
                 continue;
             }
-            remaining -= getSum(node, weight) - getSum(getRight(node), weight);
+            int right = getRight(node);
+            remaining -= getSum(node, weight) - getSum(right, weight);
             if (remaining < 0) {
                 return node;
             }
-            node = getRight(node);
+            node = right;
         }
-        return NO_ROW;
     }
 
     private int findLeftmost(int subtree) {
@@ -204,32 +264,35 @@ public final class Treaps {
 
     private void rotateUp(int tree, int row) {
         int parent = getParent(row);
-        boolean isLeftChild = getLeft(parent) == row;
-        int innerColumn = isLeftChild ? columns.right : columns.left;
-        int innerChild = rows.getInt(row, innerColumn);
-        for (int weight = 0; weight < columns.weightCount; weight++) {
-            long total = getSum(parent, weight);
-            rows.set(parent, columns.firstSum + weight, total - getSum(row, weight) + getSum(innerChild, weight));
-            rows.set(row, columns.firstSum + weight, total);
+        int side = getLeft(parent) == row ? LEFT : RIGHT;
+        int innerChild = getChild(row, RIGHT - side);
+        long[] page = rows.getWritablePage(row);
+        long[] parentPage = rows.getWritablePage(parent);
+        long[] innerPage = rows.getPage(innerChild);
+        for (int column = firstColumn + SUMS; column < firstColumn + SUMS + weightCount; column++) {
+            long total = parentPage[rows.getOffset(parent) + column];
+            parentPage[rows.getOffset(parent) + column] +=
+                    innerPage[rows.getOffset(innerChild) + column] - page[rows.getOffset(row) + column];
+            page[rows.getOffset(row) + column] = total;
         }
         replaceSubtree(tree, parent, row);
-        setChild(tree, parent, isLeftChild ? columns.left : columns.right, innerChild);
-        setChild(tree, row, innerColumn, parent);
+        setChild(tree, parent, side, innerChild);
+        setChild(tree, row, RIGHT - side, parent);
     }
 
     private void replaceSubtree(int tree, int oldRoot, int newRoot) {
         int parent = getParent(oldRoot);
-        setChild(tree, parent, getLeft(parent) == oldRoot ? columns.left : columns.right, newRoot);
+        setChild(tree, parent, getLeft(parent) == oldRoot ? LEFT : RIGHT, newRoot);
     }
 
-    private void setChild(int tree, int parent, int childColumn, int child) {
+    private void setChild(int tree, int parent, int side, int child) {
         if (parent == NO_ROW) {
             roots.setInt(tree, rootColumn, child);
         } else {
-            rows.setInt(parent, childColumn, child);
+            rows.setInt(parent, 2 * (firstColumn + CHILDREN) + side, child);
         }
         if (child != NO_ROW) {
-            rows.setInt(child, columns.parent, parent);
+            rows.set(child, firstColumn + PARENT, parent);
         }
     }
 
@@ -239,23 +302,27 @@ public final class Treaps {
 
     /** Row {@link Table#NO_ROW} is never written, so an empty subtree sums to 0. */
     private long getSum(int row, int weight) {
-        return rows.get(row, columns.firstSum + weight);
+        return rows.get(row, firstColumn + SUMS + weight);
     }
 
     private int getRoot(int tree) {
         return roots.getInt(tree, rootColumn);
     }
 
+    private int getChild(int row, int side) {
+        return rows.getInt(row, 2 * (firstColumn + CHILDREN) + side);
+    }
+
     private int getLeft(int row) {
-        return rows.getInt(row, columns.left);
+        return getChild(row, LEFT);
     }
 
     private int getRight(int row) {
-        return rows.getInt(row, columns.right);
+        return getChild(row, RIGHT);
     }
 
     private int getParent(int row) {
-        return rows.getInt(row, columns.parent);
+        return (int) rows.get(row, firstColumn + PARENT);
     }
 
     private static long computePriority(int row) {
