@@ -49,3 +49,24 @@ shown. A second page directory for writes, in place of a flag per page, showed n
 
 A warm capture took about 0.1 ms for a 3 MB shard and 0.17 to 0.42 ms for the 24 MB hot shard. The first capture in a
 process took 1.2 to 2.3 ms, so warm-up should take one.
+
+## Three sites
+
+On a running cluster the engine was the largest cost of a shard loop. To see small gains on a noisy host, we recorded one
+site's entries of `open` at 150,000 orders/s, imports included, and replayed them into several versions in one JVM,
+alternating every 20 ms of the recording. The same version cost from 2.6 to 6.4 µs per request as the host's load varied,
+but the ratios held to a few points over nine runs.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| A fill subtracts its quantity without reading the children; a reprice adds its weights while it descends; tree loops fetch a page once | 5 to 9% | Yes |
+| A reprice queues its book only if an order waits there; the next deadlines are cached | 4 to 6% | Yes |
+| Per-site state in small arrays instead of pages | 3 to 4% | Yes |
+| Varints eight bytes at a time, with `Long.compress` and `Long.expand` | None | No |
+| Reading every cache line of a row as soon as its number is known | -1 to 2% | No |
+| Touching the buckets, rows and parents of a whole import batch first | 0 to 5% | No: a quiet shard's batch has about 3 events |
+| Twice the hash buckets, and skipping empty flushes | None | No |
+
+Together the kept changes gain 12 to 16%, far short of the 1.5 µs that we aimed for. Page size matters more: side by
+side, G1 or the parallel collector with transparent huge pages took 17 to 25% less than ZGC, which got no huge pages on
+this host. We did not separate the collectors' barriers from the page size.

@@ -45,3 +45,26 @@ Failures in 1,000 seeds of `RandomVenueTest`, with one rule broken at a time:
 | One vote fences | 571 |
 | A voter's acknowledgement still chooses | 415 |
 | Votes count before they are acknowledged | 44 |
+
+## How much to park
+
+`RebalancingBenchmark parking`, seed 1, 20 s at 150,000 orders/s. Cells are `open` / `scarce`. Reclaimable is the part of
+one site's quota that is in its reserve when the load ends. Events are parks and releases per 1,000 orders, which cause
+about 2,250 events without a reserve. Price is cents per lot against the central book; a level is 1 cent.
+
+| `park_percent` | Reclaimable % | Local fills % | Events | Price |
+|---|---|---|---|---|
+| 0 | 0 | 99.35 / 98.82 | 0 | 0.046 / 0.055 |
+| 30 | 38 / 37 | 99.26 / 98.66 | 35 / 38 | 0.058 / 0.069 |
+| 50 | 51 / 51 | 99.17 / 98.55 | 58 / 64 | 0.067 / 0.080 |
+| **70** | 66 / 67 | 98.92 / 98.27 | 91 / 99 | 0.084 / 0.100 |
+| 75 | 70 / 71 | 98.79 / 98.12 | 102 / 112 | 0.090 / 0.107 |
+| 80 | 74 / 75 | 98.61 / 97.90 | 116 / 127 | 0.098 / 0.117 |
+| 90 | 82 / 83 | 97.73 / 96.85 | 157 / 172 | 0.119 / 0.143 |
+
+70 is the smallest value tried that keeps 65% reclaimable, and it costs about half a point of local fills and 8% more
+events. Refusals hardly change. A block market pays more: local fills on `blocks` fall from 25% to 2%, because almost
+every block exceeds what is left in the share. Such a venue should set 0 if it values that round trip above recovery.
+
+The first parking rule kept the best-priced 30% of a book. We replaced it, without measuring it, by an equal quantity of
+every posting: there is one reprice per three orders, so the best price would often have been wholly parked.

@@ -1,0 +1,67 @@
+# Rebalancing
+
+## Problem
+
+Equal shares that never move refuse 2.5% of what one central book fills on `open`, 6.4% on `scarce` and 83% on `blocks`.
+Asking a peer for each short order fixes that, but on `scarce` it sends 307 transfers per 1,000 orders of the hot
+instrument and makes a quarter of all fills wait for a round trip.
+
+## Method
+
+`RebalancingBenchmark` runs the production engines on the benchmark's own workloads in virtual time, which takes seconds
+per variant and has no noise. We tuned on seed 100 for 12 s. Tables are seed 1 for 20 s at 150,000 orders/s, with no
+reserve. [The manual](../docs/rebalancing.md) compares the four policies and gives the current results.
+
+## Each ingredient
+
+Cells are `open` / `scarce`. Transfers are per 1,000 orders.
+
+| Variant | Local fills % | Refused % | FOK % | Transfers | Hot transfers |
+|---|---|---|---|---|---|
+| Naive | 98.5 / 73.5 | 0.05 / 0.11 | 99.7 / 99.1 | 15.3 / 117.6 | 18.5 / 307 |
+| Naive with the forecast split | 99.1 / 73.4 | 0.05 / 0.10 | 99.8 / 95.8 | 9.7 / 37.1 | 0.00 / 38.4 |
+| Naive with pushes | 99.3 / 73.9 | 0.05 / 0.10 | 99.7 / 99.0 | 26.6 / 87.1 | 53.0 / 204 |
+| Naive with the discount | 98.5 / 84.6 | 0.06 / 0.26 | 99.6 / 95.4 | 15.0 / 109.2 | 18.6 / 318 |
+| Naive with the margin | 99.1 / 68.9 | 0.04 / 0.09 | 99.9 / 99.7 | 9.6 / 31.0 | 0.68 / 27.4 |
+| Naive with the rate limit | 98.5 / 74.9 | 0.05 / 0.11 | 99.7 / 99.2 | 9.8 / 20.4 | 0.41 / 4.17 |
+| **All** | 99.4 / 98.8 | 0.06 / 0.20 | 99.6 / 94.0 | 10.3 / 14.1 | 0.34 / 0.10 |
+| Without the forecast split | 99.4 / 88.7 | 0.06 / 0.24 | 99.6 / 95.9 | 10.7 / 15.3 | 1.42 / 3.89 |
+| Without pushes | 99.1 / 97.9 | 0.05 / 0.21 | 99.7 / 94.0 | 9.1 / 12.9 | 0.00 / 0.14 |
+| Without the discount | 99.3 / 70.8 | 0.05 / 0.09 | 99.7 / 97.9 | 10.7 / 22.3 | 0.34 / 3.46 |
+| Without the margin | 99.4 / 98.8 | 0.06 / 0.23 | 99.5 / 93.4 | 10.3 / 14.1 | 0.34 / 0.11 |
+| Without the rate limit | 99.4 / 98.8 | 0.06 / 0.20 | 99.6 / 94.0 | 23.7 / 14.3 | 45.0 / 0.34 |
+| Without gathering | 100 / 100 | 1.79 / 2.52 | 89.5 / 77.7 | 3.2 / 4.3 | 0.34 / 0.07 |
+
+No ingredient rescues `scarce` alone. It takes the split and the discount together: once the hot book is sold out, a
+peer's quota is gone before a request arrives, and queued orders then take new postings away from orders that could have
+filled at once. The discount costs 4 points of FOK fills. The margin gains least.
+
+## What failed
+
+- **Balancing each price level.** A site also pushed when a peer filled at a worse price than it held. That cost 1 transfer
+  per 1,000 orders for 0.02 points of local fills on `open`, and nothing on `scarce`. Removed.
+- **Discounting a fraction of an order.** On a quiet book the discount was a few lots, enough to refuse an order for a
+  whole posting. Counting whole expected orders only took `blocks` from 3.2% refused to 2.3%.
+- **Retrying 20 ms after the round trip.** A contended block can need three attempts when donors' reserves are locked, and
+  the third ended at 254 ms, past the quota wait. With 12 ms, `blocks` went from 3.0% refused to 2.2%.
+- **A donor sent a block's quota twice**, because released reserve counts as its own until the release is acknowledged. The
+  fix removed 8% of the transfers on `blocks`.
+- Letting a block queue regardless of the orders ahead of it, and giving share before reserve, changed nothing.
+
+Single changes on `scarce`, from 98.06% local fills and 13.1 transfers:
+
+| Change | Local fills % | Transfers | Kept |
+|---|---|---|---|
+| Push below 70% of a site's part, not 50% | 98.19 | 16.1 | Yes |
+| Push at least 2 mean orders, not 4 | 98.13 | 13.6 | No |
+| Discount 1.5 round trips, not 2 | 97.83 | 13.8 | No |
+
+## Limits of the measure
+
+The refusal ratio counts each book that fills less than the central one and ignores those that fill more. On `blocks`
+it is 0.7% for the central book against itself, once simultaneous orders are shuffled. Without a reserve we fill as many
+blocks as the central book and still score 1.5%, because another order wins or another posting is used up.
+
+The policy needs the sites to keep up with each other. With 60 ms of real one-way delay against an expected 35, `open`
+refuses 0.12%; with 150 ms no request is answered within the quota wait, and it refuses 4.5%. A run on an overloaded host
+(confirmations at 1.5 s at p99) refused 1.9%.
