@@ -139,6 +139,21 @@
     <field name="stepId" id="1" type="int64"/>
     <field name="last" id="2" type="flag"/>
     <field name="continuation" id="3" type="cursor"/>
-    <data name="frames" id="4" type="Bytes"/>
+    <field name="unformatted" id="4" type="flag" description="frames holds one HistoryEvents message instead"/>
+    <data name="frames" id="5" type="Bytes"/>
+  </sbe:message>
+
+  <!-- Inside a QueryResult: a client's HistoryPage whose events are still in the engine's encoding. -->
+  <sbe:message name="HistoryEvents" id="22">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="frontier" id="3" type="int64"/>
+    <field name="endReached" id="4" type="flag"/>
+    <field name="next" id="5" type="cursor"/>
+    <group name="events" id="6">
+      <field name="origin" id="7" type="uint8"/>
+      <field name="position" id="8" type="int64"/>
+      <data name="event" id="9" type="Bytes"/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -16,6 +16,13 @@ public final class BatchReader {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private @Nullable MessageDecoderFlyweight lastDecoder;
 
+    /** Returns a copy of bytes that are valid only during a call. */
+    public static DirectBuffer copyBytes(DirectBuffer source, int offset, int length) {
+        byte[] bytes = new byte[length];
+        source.getBytes(offset, bytes);
+        return new UnsafeBuffer(bytes);
+    }
+
     /** Starts at the first message and returns its template id. */
     public int openBatch(DirectBuffer source, int offset, int length) {
         buffer.wrap(source, offset, length);

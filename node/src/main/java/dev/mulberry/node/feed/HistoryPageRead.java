@@ -1,21 +1,14 @@
 package dev.mulberry.node.feed;
 
-import dev.mulberry.engine.event.Event;
-import dev.mulberry.protocol.FrameWriter;
-import dev.mulberry.protocol.HistoryPageEncoder;
+import dev.mulberry.node.feed.codec.HistoryEventsEncoder;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.HistoryView;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.history.HistoryQuery;
-import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Reads one page of the stable or the live history, and formats it in the background. */
+/** Reads one page of the stable or the live history. */
 final class HistoryPageRead {
-    /** Leaves room in a frame for one more event of the largest kind, a transfer with all its items. */
-    private static final int MAX_PAGE_BYTES = Protocol.MAX_MESSAGE_BYTES - 16 * 1024;
 
     private final MergedHistory history;
     private final QueryStep step;
@@ -59,38 +52,29 @@ final class HistoryPageRead {
                 history.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
         history.readPage(start, filter, maxTimestamp, page -> {
             if (page.failure() == Reason.NONE) {
-                BackgroundExecutor executor = step.shard().getLoopContext().getBackgroundExecutor();
-                executor.submit(() -> formatPage(page.truncate(maxEventCount)), step::sendLast);
+                sendPage(page.truncate(maxEventCount));
             } else {
                 step.sendReadFailure(queryId, page.failure());
             }
         });
     }
 
-    private FrameWriter formatPage(MergedPage page) throws IOException {
-        FrameWriter frames = new FrameWriter();
-        HistoryPageEncoder encoder = frames.beginFrame(new HistoryPageEncoder());
-        HistoryPageEncoder.EventsEncoder events =
-                encoder.eventsCount(page.events().size());
-        Event event = new Event();
-        EventJsonWriter json = new EventJsonWriter();
-        for (int row = 0; row < page.events().size() && encoder.encodedLength() < MAX_PAGE_BYTES; row++) {
-            LoggedEvent logged = page.events().get(row);
-            logged.decodeInto(event);
-            int length = json.writeFields(event, step.maySeeAccount(event.getAccountId()));
-            events.next()
-                    .origin((short) logged.origin())
-                    .position(logged.position())
-                    .timestamp(logged.timestamp())
-                    .eventType(event.getType().name())
-                    .putFields(json.getBuffer(), 0, length);
-        }
-        MergedPage formatted = page.truncate(events.resetCountToIndex());
-        formatted.next().writeTo(encoder::putNextCursor);
-        frames.endFrame(encoder.queryId(queryId)
+    private void sendPage(MergedPage page) {
+        BatchWriter message = new BatchWriter();
+        HistoryEventsEncoder encoder = message.beginMessage(new HistoryEventsEncoder())
+                .queryId(queryId)
                 .shard(step.getShardId())
                 .frontier(frontier)
-                .endReached(Protocol.encodeBoolean(formatted.endReached())));
-        return frames;
+                .endReached(BatchWriter.encodeFlag(page.endReached()));
+        page.next().writeTo(encoder::putNext);
+        HistoryEventsEncoder.EventsEncoder rows =
+                encoder.eventsCount(page.events().size());
+        page.events()
+                .forEach(event -> rows.next()
+                        .origin((short) event.origin())
+                        .position(event.position())
+                        .putEvent(event.bytes(), 0, event.bytes().capacity()));
+        message.endMessage(encoder);
+        step.sendHistoryEvents(message);
     }
 }

@@ -14,7 +14,8 @@ record LoggedEvent(int origin, long position, long timestamp, DirectBuffer bytes
 
     Event decodeInto(Event event) {
         if (!EventCodec.decode(bytes, 0, bytes.capacity(), event)) {
-            throw new IllegalStateException("malformed event in history: origin=" + origin + " position=" + position);
+            throw new IllegalArgumentException(
+                    "malformed event in history: origin=" + origin + " position=" + position);
         }
         return event;
     }

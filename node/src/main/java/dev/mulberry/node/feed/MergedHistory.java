@@ -10,7 +10,7 @@ import dev.mulberry.storage.history.OriginLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's origin logs as one history, addressed by client positions. Callbacks run on the shard's loop. */
@@ -116,10 +116,8 @@ final class MergedHistory {
     }
 
     LoggedEvent copyEvent(int origin, HistoryEvent event) {
-        byte[] bytes = new byte[event.getLength()];
-        event.getBuffer().getBytes(event.getOffset(), bytes);
-        return new LoggedEvent(
-                origin, getPosition(origin, event.getIndex()), event.getTimestamp(), new UnsafeBuffer(bytes));
+        DirectBuffer bytes = BatchReader.copyBytes(event.getBuffer(), event.getOffset(), event.getLength());
+        return new LoggedEvent(origin, getPosition(origin, event.getIndex()), event.getTimestamp(), bytes);
     }
 
     static Reason getFailure(HistoryPage page) {

@@ -6,6 +6,8 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.QueryRejectedEncoder;
 import dev.mulberry.protocol.Reason;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One step of a client query at the leader, and the way back to its gateway.
@@ -32,12 +34,22 @@ record QueryStep(
     }
 
     void sendPart(FrameWriter frames, boolean last, Cursor nextContinuation) {
+        sendResult(new UnsafeBuffer(frames.getBuffer(), 0, frames.getLength()), false, last, nextContinuation);
+    }
+
+    void sendHistoryEvents(BatchWriter events) {
+        sendResult(new UnsafeBuffer(events.getBuffer(), 0, events.getLength()), true, true, new Cursor());
+    }
+
+    private void sendResult(DirectBuffer content, boolean unformatted, boolean last, Cursor nextContinuation) {
         BatchWriter message = new BatchWriter();
-        QueryResultEncoder result =
-                message.beginMessage(new QueryResultEncoder()).stepId(stepId).last(BatchWriter.encodeFlag(last));
+        QueryResultEncoder result = message.beginMessage(new QueryResultEncoder())
+                .stepId(stepId)
+                .unformatted(BatchWriter.encodeFlag(unformatted))
+                .last(BatchWriter.encodeFlag(last));
         nextContinuation.writeTo(result::putContinuation);
-        message.endMessage(result.putFrames(frames.getBuffer(), 0, frames.getLength()));
-        int destination = frames.getLength() > BULK_THRESHOLD_BYTES ? Address.toBulk(gatewayAddress) : gatewayAddress;
+        message.endMessage(result.putFrames(content, 0, content.capacity()));
+        int destination = content.capacity() > BULK_THRESHOLD_BYTES ? Address.toBulk(gatewayAddress) : gatewayAddress;
         shard.send(destination, message.getBuffer(), 0, message.getLength());
     }
 

@@ -6,6 +6,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestRejectedEncoder;
+import dev.mulberry.storage.BackgroundExecutor;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -86,6 +87,10 @@ final class GatewayContext {
     /** Returns the sessions that have report streams. */
     Set<Session> getSubscribedSessions() {
         return subscribedSessions;
+    }
+
+    BackgroundExecutor getBackgroundExecutor() {
+        return loop.getBackgroundExecutor();
     }
 
     long getNowNanos() {

@@ -1,13 +1,17 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.HistoryPageFormatter;
 import dev.mulberry.node.feed.codec.QueryEncoder;
 import dev.mulberry.node.feed.codec.QueryResultDecoder;
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.Reason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -41,6 +45,9 @@ final class QueryRouter {
     /** Callers bound this: each session and each subscribed book has a limited number of queries here. */
     private final Map<Long, Step> stepsById = new LinkedHashMap<>();
 
+    /** Used only by background tasks. */
+    private final HistoryPageFormatter historyFormatter = new HistoryPageFormatter();
+
     private final BatchWriter message = new BatchWriter();
     private final GatewayContext context;
     private final List<ShardChannel> channels;
@@ -67,6 +74,10 @@ final class QueryRouter {
         if (step == null) {
             return;
         }
+        if (result.unformatted() != 0) {
+            formatHistoryPage(step, BatchReader.copyBytes(frames, 0, frames.capacity()));
+            return;
+        }
         boolean last = result.last() != 0;
         step.query.continuation.setAll(result::continuation);
         step.receiver.onResult(frames, last);
@@ -81,6 +92,21 @@ final class QueryRouter {
             List.copyOf(stepsById.values()).forEach(step -> checkStep(step, nowNanos));
         }
         return stepsById.isEmpty() ? Loop.NO_DEADLINE : nextCheckNanos;
+    }
+
+    private void formatHistoryPage(Step step, DirectBuffer events) {
+        context.getBackgroundExecutor()
+                .<Runnable>submit(
+                        () -> {
+                            try {
+                                DirectBuffer page = historyFormatter.formatPage(events, step.query.accountId);
+                                return () -> step.receiver.onResult(page, true);
+                            } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+                                return () -> step.receiver.onFailure(
+                                        new Rejection(Reason.UNAVAILABLE, "malformed page: " + e));
+                            }
+                        },
+                        Runnable::run);
     }
 
     private void checkStep(Step step, long nowNanos) {

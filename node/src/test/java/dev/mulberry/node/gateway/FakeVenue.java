@@ -51,6 +51,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     private record Message(int source, int destination, DirectBuffer bytes) {}
 
+    private final ManualExecutor gatewayExecutor = new ManualExecutor();
     private final ArrayDeque<Message> messages = new ArrayDeque<>();
     private final Map<Integer, NodeContext> nodesById = new TreeMap<>();
     private final Map<Integer, GatewayLoop> gatewaysByNodeId = new TreeMap<>();
@@ -66,8 +67,7 @@ final class FakeVenue implements TimeSource, Transport {
         NodeSettings settings = new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE);
         for (int nodeId : nodeIds) {
             NodeContext node = new NodeContext(nodeId, topology, settings, new ClockGuard(this), createReferenceData());
-            LoopContext loop =
-                    new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, new ManualExecutor(), random);
+            LoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, gatewayExecutor, random);
             nodesById.put(nodeId, node);
             gatewaysByNodeId.put(nodeId, new GatewayLoop(node, loop));
         }
@@ -135,6 +135,7 @@ final class FakeVenue implements TimeSource, Transport {
             nowMillis++;
             gatewaysByNodeId.values().forEach(GatewayLoop::poll);
             deliverMessages();
+            gatewayExecutor.runPendingTasks();
             leaders.forEach(FakeLeader::runStep);
             if (nowMillis % 100 == 0) {
                 leaders.forEach(FakeLeader::announceLeadership);
