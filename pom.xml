@@ -22,6 +22,7 @@
     <module>simulator</module>
     <module>testbed</module>
     <module>cli</module>
+    <module>audit</module>
   </modules>
 
   <properties>

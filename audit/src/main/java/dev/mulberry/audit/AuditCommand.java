@@ -1,0 +1,171 @@
+package dev.mulberry.audit;
+
+import dev.mulberry.audit.check.Findings;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.audit.recorder.Recorder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code audit/run}. */
+@Command(
+        name = "audit/run",
+        showDefaultValues = true,
+        sortOptions = false,
+        description = "Trades on three sites under faults, and checks what the clients saw against docs/guarantees.md."
+                + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
+public final class AuditCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
+    private static final int CHECK_THREAD_COUNT = 6;
+
+    /** The sites in the order of their ids. */
+    private enum Site {
+        A,
+        B,
+        C
+    }
+
+    @Option(names = "--rate", description = "Traders' requests per second. Dealers add 4%%.")
+    private int requestsPerSecond = 5000;
+
+    @Option(names = "--seconds", description = "Duration of the load.")
+    private int durationSeconds = 60;
+
+    @Option(names = "--accounts", description = "Number of accounts. One in 24 is a dealer.")
+    private int accountCount = 480;
+
+    @Option(names = "--seed", description = "Selects the requests and the faults.")
+    private long seed = System.currentTimeMillis();
+
+    @Option(
+            names = "--lose-site",
+            description = "Destroy and retire this site after the other faults. With --config, the caller does both.")
+    private @Nullable Site lostSite;
+
+    @Option(
+            names = "--config",
+            description = "The cluster file of a running, otherwise idle test cluster. The caller applies the faults.")
+    private @Nullable Path clusterFile;
+
+    @Option(names = "--directory", description = "Receives a subdirectory with the local cluster's data and logs.")
+    private Path parentDirectory = Path.of(".mulberry", "audit");
+
+    @Option(names = "--base-port", description = "The local cluster's first port, or 0 for free ports.")
+    private int basePort;
+
+    @Option(names = "--node-setting", description = "KEY=VALUE for each node of the local cluster.")
+    private Map<String, String> nodeSettings = new HashMap<>();
+
+    @Option(names = "--help", usageHelp = true, description = "Show this help.")
+    boolean helpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new AuditCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (requestsPerSecond < 1 || durationSeconds < 1 || accountCount < 2) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this), "--rate and --seconds must be at least 1, and --accounts at least 2");
+        }
+        boolean passed = clusterFile == null ? auditLocalCluster() : auditRunningCluster(clusterFile);
+        System.out.println((passed ? "PASSED" : "FAILED") + " with --seed " + seed);
+        return passed ? 0 : 1;
+    }
+
+    private boolean auditRunningCluster(Path file) throws IOException, InterruptedException, ExecutionException {
+        try (Recorder recorder = new Recorder(ClusterConfiguration.read(file), seed)) {
+            return checkRecord(recorder, startLoad(recorder), List.of());
+        }
+    }
+
+    private boolean auditLocalCluster() throws IOException, InterruptedException, ExecutionException {
+        Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
+        LocalClusterOptions.Builder options =
+                LocalClusterOptions.builder(directory).basePort(basePort);
+        nodeSettings.forEach(options::nodeSetting);
+        LOG.info("Starting nine nodes in {}", directory);
+        try (LocalCluster cluster = LocalCluster.start(options.build())) {
+            cluster.waitUntilReady(Duration.ofMinutes(3));
+            try (Recorder recorder = new Recorder(cluster.getConfiguration(), seed)) {
+                Instant loadEnd = startLoad(recorder);
+                FaultInjector faults = new FaultInjector(cluster);
+                faults.injectFaults(seed, Duration.ofSeconds(lostSite == null ? durationSeconds : durationSeconds / 2));
+                if (lostSite != null) {
+                    faults.destroySite(lostSite.ordinal());
+                    recorder.getOperatorSession(listLiveSites().getFirst())
+                            .runOperatorCommand("site.retire", Protocol.formatSite(lostSite.ordinal()))
+                            .join();
+                }
+                boolean passed = checkRecord(recorder, loadEnd, faults.getIsolations());
+                return passed && cluster.getFailures().isEmpty();
+            } finally {
+                cluster.getFailures().forEach(LOG::error);
+            }
+        }
+    }
+
+    /** Returns the time at which the load ends. */
+    private Instant startLoad(Recorder recorder) {
+        recorder.connectAccounts(accountCount);
+        LOG.info("Sending {} requests/s for {} s with seed {}", requestsPerSecond, durationSeconds, seed);
+        recorder.startLoad(requestsPerSecond, Duration.ofSeconds(durationSeconds));
+        return Instant.now().plusSeconds(durationSeconds);
+    }
+
+    private boolean checkRecord(Recorder recorder, Instant loadEnd, List<Isolation> isolations)
+            throws InterruptedException, ExecutionException {
+        Thread.sleep(Duration.between(Instant.now(), loadEnd));
+        recorder.finishLoad(listLiveSites());
+        Findings findings = new Findings();
+        ObservationCounts counts = new ObservationCounts();
+        try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {
+            List<Callable<Integer>> checks = IntStream.range(0, recorder.getShardCount())
+                    .<Callable<Integer>>mapToObj(shard -> () -> {
+                        ShardRecord shardRecord = recorder.readShardRecord(shard, listLiveSites(), isolations);
+                        counts.addShard(shardRecord);
+                        findings.checkShard(shardRecord);
+                        return shard;
+                    })
+                    .toList();
+            for (Future<Integer> check : executor.invokeAll(checks)) {
+                check.get();
+            }
+        }
+        System.out.print(counts.formatTable() + findings.formatReport());
+        return findings.getViolatedRules().isEmpty();
+    }
+
+    private List<Integer> listLiveSites() {
+        return Arrays.stream(Site.values())
+                .filter(site -> site != lostSite)
+                .map(Site::ordinal)
+                .toList();
+    }
+}

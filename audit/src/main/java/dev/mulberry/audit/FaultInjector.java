@@ -1,0 +1,168 @@
+package dev.mulberry.audit;
+
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.server.config.NodeAddresses;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.monitoring.Readiness;
+import dev.mulberry.testbed.cluster.Fault;
+import dev.mulberry.testbed.cluster.Fault.Kind;
+import dev.mulberry.testbed.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies seeded random faults to a local cluster. Five sequences run at once, so that faults overlap: one for the nodes
+ * and disks of each site, one for links and one for clocks. The seed fixes each sequence, but not their interleaving.
+ */
+final class FaultInjector {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    private static final List<Long> CLOCK_OFFSETS_MILLIS = List.of(2000L, 2000L, -2000L, 800L, -800L, 3_600_000L);
+    private static final List<String> LINKS = List.of("a-b", "a-c", "b-c", "a>b", "b>c", "c>a");
+
+    private interface FaultStep {
+        void applyAndRevert(RandomGenerator random) throws InterruptedException;
+    }
+
+    private final LocalCluster cluster;
+    private final List<Isolation> isolations = new CopyOnWriteArrayList<>();
+
+    FaultInjector(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    List<Isolation> getIsolations() {
+        return List.copyOf(isolations);
+    }
+
+    /** Starts faults for {@code duration}, and returns when the last is reverted and its nodes are ready. */
+    void injectFaults(long seed, Duration duration) throws InterruptedException, ExecutionException {
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        List<FaultStep> steps = new ArrayList<>(List.of(this::injectLinkFault, this::injectClockFault));
+        IntStream.range(0, Protocol.MAX_SITE_COUNT).forEach(site -> steps.add(random -> injectNodeFault(site, random)));
+        SplittableRandom seeds = new SplittableRandom(seed);
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<?>> sequences = new ArrayList<>();
+            for (FaultStep step : steps) {
+                RandomGenerator random = seeds.split();
+                sequences.add(executor.submit(() -> {
+                    for (sleepUpTo(10, random); System.nanoTime() - deadlineNanos < 0; sleepUpTo(10, random)) {
+                        step.applyAndRevert(random);
+                    }
+                    return step;
+                }));
+            }
+            for (Future<?> sequence : sequences) {
+                sequence.get();
+            }
+        }
+    }
+
+    /** Cuts {@code site} off, so that it holds unconfirmed fills, and then erases all its nodes. */
+    void destroySite(int site) throws InterruptedException {
+        applyFault(Kind.PARTITION, Protocol.formatSite(site));
+        isolations.add(new Isolation(site, Observation.readWallNanos(), Long.MAX_VALUE));
+        Thread.sleep(Duration.ofSeconds(3));
+        listNodes(site).forEach(node -> applyFault(Kind.WIPE, node));
+    }
+
+    private void injectNodeFault(int site, RandomGenerator random) throws InterruptedException {
+        String node = pickOne(listNodes(site), random);
+        switch (random.nextInt(8)) {
+            case 0, 1 -> {
+                applyFault(Kind.PAUSE, node);
+                sleepUpTo(5, random);
+                applyFault(Kind.RESUME, node);
+            }
+            case 2, 3 -> restartNodes(Kind.KILL, List.of(node), random);
+            case 4 -> restartNodes(Kind.WIPE, List.of(node), random);
+            case 5, 6 -> {
+                applyFault(Kind.SAVE_DISK, node);
+                sleepUpTo(5, random);
+                restartNodes(Kind.RESTORE_DISK, List.of(node), random);
+            }
+            default -> restartNodes(Kind.KILL, listNodes(site), random);
+        }
+    }
+
+    /** Waits until the nodes are ready, because the guarantees allow only a minority of old or empty disks at a time. */
+    private void restartNodes(Kind stopKind, List<String> nodes, RandomGenerator random) throws InterruptedException {
+        nodes.forEach(node -> applyFault(stopKind, node));
+        sleepUpTo(4, random);
+        nodes.forEach(node -> applyFault(Kind.RESTART, node));
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        for (String node : nodes) {
+            NodeAddresses addresses = cluster.getConfiguration().getNode(node).addresses();
+            for (Readiness state = Readiness.queryNode(addresses);
+                    !state.ready();
+                    state = Readiness.queryNode(addresses)) {
+                if (System.nanoTime() - deadlineNanos > 0
+                        || !cluster.getFailures().isEmpty()) {
+                    throw new IllegalStateException(
+                            node + " did not recover: " + state.description() + " " + cluster.getFailures());
+                }
+                Thread.sleep(Duration.ofMillis(200));
+            }
+            LOG.info("{} is ready", node);
+        }
+    }
+
+    private void injectLinkFault(RandomGenerator random) throws InterruptedException {
+        int site = random.nextInt(Protocol.MAX_SITE_COUNT);
+        boolean isolatesSite = random.nextBoolean();
+        String target = isolatesSite ? Protocol.formatSite(site) : pickOne(LINKS, random);
+        applyFault(Kind.PARTITION, target);
+        long startWallNanos = Observation.readWallNanos();
+        sleepUpTo(12, random);
+        if (isolatesSite) {
+            isolations.add(new Isolation(site, startWallNanos, Observation.readWallNanos()));
+        }
+        applyFault(Kind.HEAL, target);
+    }
+
+    private void injectClockFault(RandomGenerator random) throws InterruptedException {
+        List<String> siteNodes = listNodes(random.nextInt(Protocol.MAX_SITE_COUNT));
+        List<String> nodes = random.nextInt(4) == 0 ? siteNodes : List.of(pickOne(siteNodes, random));
+        long offsetMillis = pickOne(CLOCK_OFFSETS_MILLIS, random);
+        nodes.forEach(node -> applyFault(new Fault(Kind.CLOCK_OFFSET, node, offsetMillis)));
+        sleepUpTo(10, random);
+        nodes.forEach(node -> applyFault(new Fault(Kind.CLOCK_OFFSET, node, 0)));
+    }
+
+    private List<String> listNodes(int site) {
+        return cluster.getConfiguration().nodes().stream()
+                .filter(node -> node.getSite() == site)
+                .map(NodeConfiguration::getName)
+                .toList();
+    }
+
+    private void applyFault(Kind kind, String target) {
+        applyFault(new Fault(kind, target));
+    }
+
+    private void applyFault(Fault fault) {
+        LOG.info("Fault: {}", fault);
+        cluster.applyFault(fault);
+    }
+
+    private static <T> T pickOne(List<T> values, RandomGenerator random) {
+        return values.get(random.nextInt(values.size()));
+    }
+
+    private static void sleepUpTo(int maxSeconds, RandomGenerator random) throws InterruptedException {
+        Thread.sleep(random.nextLong(100, maxSeconds * 1000L));
+    }
+}

@@ -1,0 +1,79 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.Post;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** Counts the checks of each rule as well as its violations, so that a vacuous pass is visible. Thread-safe. */
+public final class Findings {
+    private static final int MAX_EXAMPLES_PER_RULE = 3;
+    private static final int MAX_EXAMPLE_LENGTH = 6000;
+
+    private record Tally(LongAdder checkCount, AtomicLong violationCount, Queue<String> examples) {}
+
+    private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
+
+    public Findings() {
+        for (Rule rule : Rule.values()) {
+            tallies.put(rule, new Tally(new LongAdder(), new AtomicLong(), new ConcurrentLinkedQueue<>()));
+        }
+    }
+
+    /** Applies every rule to {@code shard}. */
+    public void checkShard(ShardRecord shard) {
+        Map<Long, RequestTrace> tracesById = RequestTrace.collectTraces(shard);
+        new HistoryCheck(shard, this).checkHistory(tracesById);
+        new RequestCheck(shard, this).checkRequests(tracesById.values());
+        for (RequestTrace trace : tracesById.values()) {
+            if (trace.getRequest() instanceof Post) {
+                new PostingCheck(shard, this, trace).checkPosting(tracesById);
+            }
+        }
+        for (SessionLog session : shard.sessions()) {
+            new SessionCheck(shard, this, session).checkSession();
+            new ConfirmationCheck(shard, this, tracesById).checkConfirmations(session);
+        }
+    }
+
+    public List<Rule> getViolatedRules() {
+        return tallies.keySet().stream()
+                .filter(rule -> getTally(rule).violationCount().get() > 0)
+                .toList();
+    }
+
+    /** Returns the first violations of each rule, followed by a table of all rules. */
+    public String formatReport() {
+        StringBuilder text = new StringBuilder();
+        tallies.forEach((rule, tally) -> tally.examples()
+                .forEach(example -> text.append(("%s: %." + MAX_EXAMPLE_LENGTH + "s%n").formatted(rule, example))));
+        text.append("%-8s%-32s%12s%12s%n".formatted("promise", "rule", "checks", "violations"));
+        tallies.forEach((rule, tally) -> text.append("%-8d%-32s%,12d%,12d%n"
+                .formatted(
+                        rule.getPromiseNumber(),
+                        rule,
+                        tally.checkCount().sum(),
+                        tally.violationCount().get())));
+        return text.toString();
+    }
+
+    void verifyRule(Rule rule, boolean satisfied, Supplier<String> evidence) {
+        Tally tally = getTally(rule);
+        tally.checkCount().increment();
+        if (!satisfied && tally.violationCount().incrementAndGet() <= MAX_EXAMPLES_PER_RULE) {
+            tally.examples().add(evidence.get());
+        }
+    }
+
+    private Tally getTally(Rule rule) {
+        return Objects.requireNonNull(tallies.get(rule));
+    }
+}

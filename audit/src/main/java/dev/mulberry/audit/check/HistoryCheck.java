@@ -1,0 +1,132 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.HistoryRead;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Compares the final history with the other reads of it, and with the reports that sessions received. */
+final class HistoryCheck {
+    /** The promised 500 ms, plus 100 ms for the difference between the recorder's clock and reference time. */
+    private static final long CLOCK_BOUND_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final Comparator<HistoryEvent> HISTORY_ORDER = Comparator.comparingLong(HistoryEvent::timestamp)
+            .thenComparingInt(event -> event.eventId().origin());
+
+    private final ShardRecord shard;
+    private final Findings findings;
+    private final Map<EventId, HistoryEvent> eventsById;
+    private final Map<Integer, Long> fillCountsByAccount = new HashMap<>();
+
+    HistoryCheck(ShardRecord shard, Findings findings) {
+        this.shard = shard;
+        this.findings = findings;
+        eventsById = HashMap.newHashMap(shard.history().size());
+        for (HistoryEvent event : shard.history()) {
+            eventsById.put(event.eventId(), event);
+            if (event.fill()) {
+                fillCountsByAccount.merge(event.accountId(), 1L, Long::sum);
+                fillCountsByAccount.merge(event.postingAccountId(), 1L, Long::sum);
+            }
+        }
+    }
+
+    void checkHistory(Map<Long, RequestTrace> tracesById) {
+        checkEventOrder();
+        shard.historyReads().forEach(this::checkRead);
+        shard.sessions().forEach(this::checkReports);
+        tracesById.values().forEach(this::checkClocks);
+    }
+
+    private void checkEventOrder() {
+        long[] lastIndexes = new long[Protocol.MAX_SITE_COUNT];
+        HistoryEvent previous = null;
+        for (HistoryEvent event : shard.history()) {
+            long lastIndex = lastIndexes[event.eventId().origin()];
+            long index = LogPosition.getIndex(event.eventId().position());
+            findings.verifyRule(
+                    Rule.HISTORY_IS_ORDERED,
+                    (lastIndex == 0 || index == lastIndex + 1)
+                            && (previous == null || HISTORY_ORDER.compare(previous, event) < 0),
+                    () -> event + " follows index " + lastIndex + " of its origin");
+            lastIndexes[event.eventId().origin()] = index;
+            previous = event;
+        }
+    }
+
+    private void checkRead(HistoryRead read) {
+        Rule rule = read.complete() ? Rule.SITES_CONVERGE : Rule.STABLE_HISTORY_IS_APPEND_ONLY;
+        int eventCount = read.eventHashes().size();
+        int expectedCount = shard.history().size();
+        findings.verifyRule(
+                rule,
+                read.complete() ? eventCount == expectedCount : eventCount <= expectedCount,
+                () -> "site " + read.site() + " served " + eventCount + " events, expected " + expectedCount);
+        for (int index = 0; index < Math.min(eventCount, expectedCount); index++) {
+            HistoryEvent expected = shard.history().get(index);
+            findings.verifyRule(
+                    rule,
+                    read.eventHashes().get(index) == expected.hash(),
+                    () -> "site " + read.site() + " served another event instead of " + expected);
+        }
+    }
+
+    private void checkReports(SessionLog session) {
+        long fillCount = 0;
+        for (Observation observation : session.observations()) {
+            if (observation instanceof Received received
+                    && received.isLogged()
+                    && !shard.isVoid(received.report().eventId())) {
+                Report report = received.report();
+                HistoryEvent event = eventsById.get(report.eventId());
+                findings.verifyRule(
+                        Rule.REPORT_SURVIVES,
+                        event != null && matchesEvent(report, event),
+                        () -> report + " is " + event + " in the final history");
+                fillCount += report.isFill() && !received.repeated() ? 1 : 0;
+            }
+        }
+        long missedCount = fillCountsByAccount.getOrDefault(session.accountId(), 0L) - fillCount;
+        findings.verifyRule(
+                Rule.NO_FILL_IS_MISSED,
+                missedCount <= 0,
+                () -> "a session of account " + session.accountId() + " missed " + missedCount + " fills");
+    }
+
+    private static boolean matchesEvent(Report report, HistoryEvent event) {
+        boolean maker = report.maker();
+        return report.timestamp() == event.timestamp()
+                && report.isFill() == event.fill()
+                && report.price() == event.price()
+                && report.quantity() == event.quantity()
+                && report.accountId() == (maker ? event.postingAccountId() : event.accountId())
+                && report.requestId() == (maker ? event.postingRequestId() : event.requestId())
+                && report.counterpartyRequestId() == (maker ? event.requestId() : event.postingRequestId());
+    }
+
+    private void checkClocks(RequestTrace trace) {
+        for (Received answer : trace.getAnswers()) {
+            long latestNanos = answer.wallNanos() + CLOCK_BOUND_NANOS;
+            findings.verifyRule(
+                    Rule.TIMESTAMP_WITHIN_BOUND, answer.report().timestamp() <= latestNanos, trace::toString);
+            HistoryEvent event = eventsById.get(answer.report().eventId());
+            if (event != null) {
+                findings.verifyRule(
+                        Rule.CLOCK_WITHIN_BOUND,
+                        event.wallNanos() >= trace.getFirstCopy().wallNanos() - CLOCK_BOUND_NANOS
+                                && event.wallNanos() <= latestNanos,
+                        () -> event + " answers " + trace);
+            }
+        }
+    }
+}

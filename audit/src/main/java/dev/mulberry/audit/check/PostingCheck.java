@@ -1,0 +1,107 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.BitSet;
+import java.util.Map;
+
+/** Replays the reports of one posting in timestamp order, which extends causal order. */
+final class PostingCheck {
+    private final ShardRecord shard;
+    private final Findings findings;
+    private final RequestTrace posting;
+    private final BitSet cancellingSites = new BitSet();
+
+    private long finalQuantity;
+    private long filledQuantity;
+    private long inDoubtQuantity;
+    private boolean cancelled;
+
+    /** Fills that traders were told of, and that were then lost with their site. */
+    private long voidFilledQuantity;
+
+    /** What the dealer added by posts and amends that were lost with their site. Only void fills can have used it. */
+    private long voidIssuedQuantity;
+
+    PostingCheck(ShardRecord shard, Findings findings, RequestTrace posting) {
+        this.shard = shard;
+        this.findings = findings;
+        this.posting = posting;
+    }
+
+    void checkPosting(Map<Long, RequestTrace> tracesById) {
+        for (Received received : posting.reports()) {
+            Report report = received.report();
+            if (shard.isVoid(report.eventId())) {
+                applyVoidReport(report);
+            } else {
+                applyReport(report, tracesById);
+            }
+            long unavailableQuantity = Math.max(inDoubtQuantity, voidFilledQuantity - voidIssuedQuantity);
+            verifyRule(Rule.NO_OVERSELL, filledQuantity + unavailableQuantity <= finalQuantity, report);
+        }
+        if (!cancelled) {
+            findings.verifyRule(
+                    Rule.NO_LOST_INVENTORY,
+                    filledQuantity + inDoubtQuantity >= finalQuantity,
+                    () -> "sold " + filledQuantity + " of " + finalQuantity + " in " + posting);
+        }
+    }
+
+    private void applyVoidReport(Report report) {
+        switch (report.type()) {
+            case FILL -> voidFilledQuantity += report.quantity();
+            case POSTED, AMENDED -> voidIssuedQuantity += report.quantity();
+            default -> {}
+        }
+    }
+
+    private void applyReport(Report report, Map<Long, RequestTrace> tracesById) {
+        switch (report.type()) {
+            case POSTED, AMENDED -> {
+                long requestedQuantity = switch (RequestTrace.getTrace(tracesById, report.requestId())
+                        .getRequest()) {
+                    case Post post -> post.quantity();
+                    case Amend amend when amend.quantity() != Protocol.UNCHANGED -> amend.quantity();
+                    default -> finalQuantity;
+                };
+                finalQuantity = Math.max(requestedQuantity, Math.min(finalQuantity, filledQuantity + inDoubtQuantity));
+                verifyRule(Rule.QUANTITY_AS_REQUESTED, report.quantity() == finalQuantity, report);
+            }
+            case FILL -> {
+                filledQuantity += report.quantity();
+                verifyRule(
+                        Rule.CANCEL_STOPS_LOCAL_FILLS,
+                        !cancellingSites.get(report.eventId().origin()),
+                        report);
+                if (cancelled) {
+                    verifyRule(Rule.FINAL_CANCEL_IS_EXACT, false, report);
+                }
+            }
+            case IN_DOUBT -> inDoubtQuantity = report.quantity();
+            case CANCEL_PENDING -> cancellingSites.set(report.eventId().origin());
+            case CANCELLED -> {
+                cancelled = true;
+                // The total of a posting that closed long ago is no longer known.
+                boolean totalStated = report.filledQuantity() != Protocol.UNKNOWN_QUANTITY;
+                verifyRule(
+                        Rule.FINAL_CANCEL_IS_EXACT,
+                        totalStated ? report.filledQuantity() == filledQuantity : report.reason() != Reason.NONE,
+                        report);
+            }
+            default -> {}
+        }
+    }
+
+    private void verifyRule(Rule rule, boolean satisfied, Report report) {
+        findings.verifyRule(
+                rule,
+                satisfied,
+                () -> "at " + report.eventId() + ", with " + filledQuantity + " filled, in " + posting);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.mulberry.audit.check;
+
+/** The checked properties, each with the number of its promise in docs/guarantees.md. */
+public enum Rule {
+    /** In timestamp order, the fills of a posting never exceed its last final quantity. Void fills count too. */
+    NO_OVERSELL(1),
+    /** The final quantity of a post or amend is the requested one, or what had already been sold. */
+    QUANTITY_AS_REQUESTED(1),
+    /** After the faults, every unit that is not sold, cancelled or in doubt can be bought. */
+    NO_LOST_INVENTORY(1),
+    /** An order fills only at its own site, within its quantity, minimum and limit price. */
+    ORDER_TERMS_RESPECTED(1),
+    /** However often a request is retried, it has one outcome. */
+    EXECUTED_AT_MOST_ONCE(1),
+    /** A request that was rejected with any reason but OUTCOME_UNKNOWN has no event. */
+    REJECTION_CHANGES_NOTHING(1),
+
+    /** Every report that is not void equals an event of the final history. */
+    REPORT_SURVIVES(2),
+    /** No confirmed fill lies beyond the cut-off of a retired site. */
+    CONFIRMED_FILL_SURVIVES(2),
+    /** No fill is both made and confirmed while its site is cut off. */
+    CONFIRMATION_NEEDS_SECOND_SITE(2),
+    /** Every fill is in the end either confirmed or reported as void. */
+    FILL_IS_CONFIRMED(2),
+
+    /** The final history is identical at every site. */
+    SITES_CONVERGE(3),
+    /** What a site served as stable history during the faults is a prefix of the final history. */
+    STABLE_HISTORY_IS_APPEND_ONLY(3),
+    /** The history is sorted by timestamp and site, and no origin log has a gap. */
+    HISTORY_IS_ORDERED(3),
+    /** A session receives only its account's reports, each once, in the order of their origin log. */
+    REPORTS_ARRIVE_IN_ORDER(3),
+    /** A session receives every fill of its account. */
+    NO_FILL_IS_MISSED(3),
+    /** A status query returns every report that the session had received for the request. */
+    READ_YOUR_WRITES(3),
+    /** A book is at least as new as everything that the session had seen. */
+    MONOTONIC_READS(3),
+    /** A request other than a cancel is ordered after every report that the session had received. */
+    WRITES_FOLLOW_READS(3),
+
+    /** Every request reaches a final answer, unless its site was retired. */
+    REQUEST_IS_ANSWERED(4),
+    /** No cancel is rejected. */
+    CANCEL_IS_ACCEPTED(4),
+    /** A cancel is answered within 5 s of the time at which its shard and site answer a later request. */
+    CANCEL_IS_LOCAL(4),
+    /** A site does not fill a posting after it has logged the cancel. */
+    CANCEL_STOPS_LOCAL_FILLS(4),
+    /** A final cancel follows all fills of the posting, and states their sum. */
+    FINAL_CANCEL_IS_EXACT(4),
+
+    /** The wall time of an event is within the clock bound of the interval between its request and its report. */
+    CLOCK_WITHIN_BOUND(5),
+    /** No hybrid timestamp is further ahead than the clock bound. */
+    TIMESTAMP_WITHIN_BOUND(5);
+
+    private final int promiseNumber;
+
+    Rule(int promiseNumber) {
+        this.promiseNumber = promiseNumber;
+    }
+
+    int getPromiseNumber() {
+        return promiseNumber;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.mulberry.audit.record;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.HistoryPage;
+import java.io.UncheckedIOException;
+
+/**
+ * The fields of a history event that reports are compared with. A field that the event lacks is 0.
+ *
+ * @param hash covers the id, the timestamp, the type and all fields
+ */
+public record HistoryEvent(
+        EventId eventId,
+        long timestamp,
+        long wallNanos,
+        boolean fill,
+        int accountId,
+        long requestId,
+        int postingAccountId,
+        long postingRequestId,
+        long price,
+        long quantity,
+        long hash) {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final ObjectReader FIELDS_READER = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .readerFor(Fields.class);
+
+    private record Fields(
+            long wallNanos,
+            int accountId,
+            long requestId,
+            int postingAccountId,
+            long postingRequestId,
+            long price,
+            long quantity) {}
+
+    public static HistoryEvent parseEvent(HistoryPage.Event event) {
+        try {
+            Fields fields = FIELDS_READER.readValue(event.fieldsJson());
+            return new HistoryEvent(
+                    event.eventId(),
+                    event.timestamp(),
+                    fields.wallNanos(),
+                    event.type().equals("FILL"),
+                    fields.accountId(),
+                    fields.requestId(),
+                    fields.postingAccountId(),
+                    fields.postingRequestId(),
+                    fields.price(),
+                    fields.quantity(),
+                    computeHash(event));
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException("fieldsJson is invalid in " + event, e);
+        }
+    }
+
+    public static long computeHash(HistoryPage.Event event) {
+        return event.timestamp() * HASH_MULTIPLIER + event.hashCode();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.mulberry.audit.record;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.protocol.LogPosition;
+import java.util.List;
+
+/**
+ * Everything recorded about one shard. No guarantee spans shards, so each is checked by itself.
+ *
+ * @param history the stable history of the run, read from one site after all faults have ended
+ * @param historyReads the other reads of the stable history, which start at the same event
+ * @param cutOffs the last surviving event of each retired site's log
+ */
+public record ShardRecord(
+        List<SessionLog> sessions,
+        List<HistoryEvent> history,
+        List<HistoryRead> historyReads,
+        List<EventId> cutOffs,
+        List<Isolation> isolations) {
+
+    /** The observations of one session, in the order in which it made them. An account may have several sessions. */
+    public record SessionLog(int accountId, List<Observation> observations) {}
+
+    /** The {@link HistoryEvent#hash} of each event that {@code site} served, during the run unless {@code complete}. */
+    public record HistoryRead(int site, boolean complete, List<Long> eventHashes) {}
+
+    /** A period throughout which both links of {@code site} were cut. */
+    public record Isolation(int site, long startWallNanos, long endWallNanos) {}
+
+    /** Returns whether {@code eventId} lies beyond the cut-off of a retired site. */
+    public boolean isVoid(EventId eventId) {
+        return isVoid(eventId.origin(), eventId.position());
+    }
+
+    public boolean isVoid(int origin, long position) {
+        for (EventId cutOff : cutOffs) {
+            if (cutOff.origin() == origin
+                    && LogPosition.getIncarnation(cutOff.position()) == LogPosition.getIncarnation(position)
+                    && position > cutOff.position()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean wasRetired(int site) {
+        return cutOffs.stream().anyMatch(cutOff -> cutOff.origin() == site);
+    }
+}

@@ -1,0 +1,224 @@
+package dev.mulberry.audit.recorder;
+
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.Observation.HistoryLost;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.HistoryRead;
+import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Secrets;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Produces the record of one run: {@link #startLoad}, {@link #finishLoad}, and then {@link #readShardRecord} for each
+ * shard. It creates accounts and instruments of its own, so a cluster can be audited repeatedly.
+ */
+public final class Recorder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
+    private static final int CLIENT_THREAD_COUNT = 5;
+    private static final int INSTRUMENT_COUNT = 2000;
+    private static final int ACCOUNTS_PER_DEALER = 24;
+
+    /** One in this many shards has its stable history read during the faults. */
+    private static final int FOLLOWED_SHARD_STRIDE = 16;
+
+    private static final Duration IDLE_PERIOD = Duration.ofSeconds(4);
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterConfiguration cluster;
+    private final SplittableRandom random;
+    private final String namePrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final MulberryClient operatorClient;
+    private final List<Session> operatorsBySite = new ArrayList<>();
+    private final List<MulberryClient> tradingClients = new ArrayList<>();
+    private final List<RecordingSession> traders = new ArrayList<>();
+    private final List<RecordingSession> dealers = new ArrayList<>();
+    private final Map<Integer, List<Future<HistoryRead>>> earlyReadsByShard = new HashMap<>();
+    private final HistoryReader historyReader;
+
+    public Recorder(ClusterConfiguration cluster, long seed) throws IOException {
+        this.cluster = cluster;
+        random = new SplittableRandom(seed);
+        operatorClient = MulberryClient.create(cluster.getAuthorityCertificateFile(), Protocol.MAX_SITE_COUNT);
+        SessionOptions options = SessionOptions.of("operator", cluster.readOperatorSecret());
+        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+            operatorsBySite.add(operatorClient
+                    .connect(cluster.getClientAddresses(site), options)
+                    .join());
+        }
+        for (int index = 0; index < CLIENT_THREAD_COUNT; index++) {
+            tradingClients.add(MulberryClient.create(cluster.getAuthorityCertificateFile()));
+        }
+        historyReader = new HistoryReader(operatorsBySite);
+    }
+
+    public Session getOperatorSession(int site) {
+        return operatorsBySite.get(site);
+    }
+
+    public int getShardCount() {
+        return getOperatorSession(0).getLogon().shardCount();
+    }
+
+    /** Creates the instruments and accounts, and connects each trader to one site and each dealer to two. */
+    public void connectAccounts(int accountCount) {
+        List<Instrument> instruments = createInstruments();
+        List<AccountDefinition> accounts = IntStream.range(0, accountCount)
+                .mapToObj(index -> new AccountDefinition(
+                        namePrefix + index,
+                        index % ACCOUNTS_PER_DEALER == 0 ? AccountRole.DEALER : AccountRole.TRADER,
+                        Secrets.generateSecret()))
+                .toList();
+        new Administration(getOperatorSession(0)).loadAccounts(accounts).join();
+
+        List<CompletableFuture<Void>> logons = new ArrayList<>();
+        for (AccountDefinition account : accounts) {
+            boolean isDealer = account.role() == AccountRole.DEALER;
+            RequestGenerator generator = new RequestGenerator(account.role(), instruments, random.split());
+            int firstSite = random.nextInt(Protocol.MAX_SITE_COUNT);
+            for (int index = 0; index < (isDealer ? 2 : 1); index++) {
+                RecordingSession session = new RecordingSession(
+                        tradingClients.get(logons.size() % CLIENT_THREAD_COUNT),
+                        cluster,
+                        SessionOptions.of(account.name(), account.secret()),
+                        generator,
+                        random.split());
+                (isDealer ? dealers : traders).add(session);
+                logons.add(session.connectToSite((firstSite + index) % Protocol.MAX_SITE_COUNT));
+            }
+        }
+        logons.forEach(CompletableFuture::join);
+    }
+
+    /** Starts the load, which ends by itself after {@code duration}. */
+    public void startLoad(double requestsPerSecond, Duration duration) {
+        double dealerRequestsPerSecond = requestsPerSecond / RequestGenerator.ORDERS_PER_DEALER_REQUEST;
+        traders.forEach(trader -> trader.startLoad(requestsPerSecond / traders.size(), duration));
+        dealers.forEach(dealer -> dealer.startLoad(dealerRequestsPerSecond / dealers.size(), duration));
+        IntStream.range(0, getShardCount())
+                .filter(shard -> shard % FOLLOWED_SHARD_STRIDE == 1)
+                .forEach(shard -> earlyReadsByShard.put(
+                        shard,
+                        IntStream.range(0, Protocol.MAX_SITE_COUNT)
+                                .mapToObj(site ->
+                                        executor.submit(() -> historyReader.followHistory(site, shard, duration)))
+                                .toList()));
+    }
+
+    /** Waits for the outstanding answers, buys all remaining inventory, and closes the trading sessions. */
+    public void finishLoad(List<Integer> liveSites) throws InterruptedException {
+        waitUntilIdle(liveSites);
+        for (Instrument instrument : listInstruments(liveSites.getFirst())) {
+            traders.get(random.nextInt(traders.size())).sweepInstrument(instrument);
+        }
+        waitUntilIdle(liveSites);
+        tradingClients.forEach(MulberryClient::close);
+    }
+
+    /** Reads the final history of {@code shard} from each of {@code liveSites}. Thread-safe. */
+    public ShardRecord readShardRecord(int shard, List<Integer> liveSites, List<Isolation> isolations)
+            throws InterruptedException, ExecutionException {
+        List<Future<HistoryRead>> pendingReads = new ArrayList<>(earlyReadsByShard.getOrDefault(shard, List.of()));
+        for (int site : liveSites.subList(1, liveSites.size())) {
+            pendingReads.add(executor.submit(() -> historyReader.readEventHashes(site, shard)));
+        }
+        List<HistoryEvent> history = new ArrayList<>();
+        historyReader.readHistory(liveSites.getFirst(), shard, event -> history.add(HistoryEvent.parseEvent(event)));
+        List<HistoryRead> reads = new ArrayList<>();
+        for (Future<HistoryRead> read : pendingReads) {
+            reads.add(read.get());
+        }
+        List<SessionLog> logs =
+                streamSessions().map(session -> session.getLog(shard)).toList();
+        List<EventId> cutOffs = logs.stream()
+                .flatMap(log -> log.observations().stream())
+                .filter(HistoryLost.class::isInstance)
+                .map(observation -> ((HistoryLost) observation).cutOff())
+                .distinct()
+                .toList();
+        return new ShardRecord(logs, history, reads, cutOffs, isolations);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        tradingClients.forEach(MulberryClient::close);
+        operatorClient.close();
+    }
+
+    private List<Instrument> createInstruments() {
+        List<String> symbols = IntStream.range(0, INSTRUMENT_COUNT)
+                .mapToObj(index -> namePrefix + index)
+                .toList();
+        new Administration(getOperatorSession(0)).loadInstruments(symbols).join();
+        return listInstruments(0);
+    }
+
+    private List<Instrument> listInstruments(int site) {
+        return getOperatorSession(site).listInstruments().join().stream()
+                .filter(instrument -> instrument.symbol().startsWith(namePrefix))
+                .toList();
+    }
+
+    /** Returns after the timeout as well, because the checks then name what is missing. */
+    private void waitUntilIdle(List<Integer> liveSites) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
+        Thread.sleep(IDLE_PERIOD);
+        while (!isIdle(liveSites)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                LOG.warn("The cluster is not idle after {} s", CONVERGENCE_TIMEOUT.toSeconds());
+                return;
+            }
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        LOG.info("Sessions are idle, and sites {} have the same digests", liveSites);
+    }
+
+    private boolean isIdle(List<Integer> liveSites) {
+        long idleStartNanos = Observation.readWallNanos() - IDLE_PERIOD.toNanos();
+        try {
+            return liveSites.stream()
+                                    .map(this::getOperatorSession)
+                                    .map(HistoryReader::readDigests)
+                                    .distinct()
+                                    .count()
+                            == 1
+                    && streamSessions().allMatch(session -> session.getLastActivityWallNanos() < idleStartNanos);
+        } catch (CompletionException e) {
+            LOG.info("A digest query failed: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private Stream<RecordingSession> streamSessions() {
+        return Stream.concat(traders.stream(), dealers.stream());
+    }
+}

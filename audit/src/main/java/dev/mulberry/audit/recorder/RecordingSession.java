@@ -1,0 +1,306 @@
+package dev.mulberry.audit.recorder;
+
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.Observation.BookRead;
+import dev.mulberry.audit.record.Observation.Confirmed;
+import dev.mulberry.audit.record.Observation.HistoryLost;
+import dev.mulberry.audit.record.Observation.OlderStateAccepted;
+import dev.mulberry.audit.record.Observation.ReadStarted;
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.Observation.Rejected;
+import dev.mulberry.audit.record.Observation.Sent;
+import dev.mulberry.audit.record.Observation.StatusRead;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An application that follows docs/client.md, and logs what it sends and receives. Besides trading it retries requests,
+ * reads, moves between sites, and restarts from its resume token. Confined to the single event loop of its client.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed query or logon is an expected result of a fault.
+final class RecordingSession implements SessionListener {
+    private static final int MAX_RECENT_REQUEST_COUNT = 64;
+    private static final int MAX_DISCONNECTED_SECONDS = 8;
+
+    private record RecentRequest(int site, Request request) {}
+
+    private final MulberryClient client;
+    private final ClusterConfiguration cluster;
+    private final SessionOptions options;
+    private final RequestGenerator generator;
+    private final RandomGenerator random;
+    private final List<List<Observation>> observationsByShard = Stream.<List<Observation>>generate(ArrayList::new)
+            .limit(Protocol.MAX_SHARD_COUNT)
+            .toList();
+    private final List<RecentRequest> recentRequests = new ArrayList<>();
+    private final List<Request> requestsToResend = new ArrayList<>();
+    private final Map<Long, Request> unansweredCancelsById = new HashMap<>();
+
+    private @Nullable Session session;
+    private int site;
+    private int disconnectedSeconds;
+    private long lastReadId;
+    private boolean connected;
+    private boolean restarting;
+    private boolean olderStateAccepted;
+    private boolean generating;
+    private volatile long lastActivityWallNanos;
+
+    RecordingSession(
+            MulberryClient client,
+            ClusterConfiguration cluster,
+            SessionOptions options,
+            RequestGenerator generator,
+            RandomGenerator random) {
+        this.client = client;
+        this.cluster = cluster;
+        this.options = options;
+        this.generator = generator;
+        this.random = random;
+    }
+
+    CompletableFuture<Void> connectToSite(int firstSite) {
+        site = firstSite;
+        return client.connect(cluster.getClientAddresses(site), options, this).thenAccept(opened -> session = opened);
+    }
+
+    /** Sends requests at a fixed rate for {@code duration}, whether or not they are answered. */
+    void startLoad(double requestsPerSecond, Duration duration) {
+        ScheduledExecutorService loop = getSession().getExecutor();
+        long intervalNanos = (long) (1e9 / requestsPerSecond);
+        long firstRequestNanos = random.nextLong(intervalNanos);
+        long firstActionMillis = random.nextLong(1000);
+        generating = true;
+        loop.scheduleAtFixedRate(this::sendNextRequest, firstRequestNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        loop.scheduleWithFixedDelay(this::runSessionAction, firstActionMillis, 1000, TimeUnit.MILLISECONDS);
+        loop.schedule(() -> generating = false, duration.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    void sweepInstrument(Instrument instrument) {
+        getSession().getExecutor().execute(() -> {
+            for (Side side : List.of(Side.BUY, Side.SELL)) {
+                sendRequest(RequestGenerator.createSweep(getSession().nextRequestId(), instrument, side));
+            }
+        });
+    }
+
+    /** Returns when the session last received a report or was without a connection. Thread-safe. */
+    long getLastActivityWallNanos() {
+        return lastActivityWallNanos;
+    }
+
+    /** Must not be called before the client is closed. */
+    SessionLog getLog(int shard) {
+        return new SessionLog(getSession().getLogon().accountId(), observationsByShard.get(shard));
+    }
+
+    @Override
+    public void onReport(Report report) {
+        recordReport(report, /* repeated= */ false);
+    }
+
+    @Override
+    public void onRepeatedAnswer(Report report) {
+        recordReport(report, /* repeated= */ true);
+    }
+
+    @Override
+    public void onConfirmed(int shard, int origin, long position) {
+        addObservation(shard, new Confirmed(Observation.readWallNanos(), origin, position));
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        if (restarting) {
+            requestsToResend.add(request);
+        }
+        if (!restarting || !request.isCancel()) {
+            addObservation(
+                    getInstrument(request).shard(),
+                    new Rejected(Observation.readWallNanos(), request.requestId(), reason));
+        }
+    }
+
+    @Override
+    public void onHistoryLost(EventId lastSurvivor) {
+        addObservation(lastSurvivor.shard(), new HistoryLost(lastSurvivor));
+    }
+
+    @Override
+    public void onConnected(LogonDetails logon) {
+        connected = true;
+        disconnectedSeconds = 0;
+        if (olderStateAccepted) {
+            olderStateAccepted = false;
+            observationsByShard.forEach(observations -> observations.add(new OlderStateAccepted()));
+        }
+    }
+
+    @Override
+    public void onDisconnected(MulberryException cause) {
+        connected = false;
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        connected = false;
+        if (restarting) {
+            if (cause != null) {
+                selectOtherSite();
+                requestsToResend.removeIf(request -> !request.isCancel());
+            }
+            resumeSession(getSession().getResumeToken().join());
+        }
+    }
+
+    private void sendNextRequest() {
+        if (generating && connected && !restarting) {
+            Request request = generator.drawRequest(getSession()::nextRequestId);
+            RecentRequest recent = new RecentRequest(site, request);
+            if (recentRequests.size() < MAX_RECENT_REQUEST_COUNT) {
+                recentRequests.add(recent);
+            } else {
+                recentRequests.set(random.nextInt(MAX_RECENT_REQUEST_COUNT), recent);
+            }
+            sendRequest(request);
+        }
+    }
+
+    /** Runs once per second. */
+    private void runSessionAction() {
+        if (!connected || restarting) {
+            lastActivityWallNanos = Observation.readWallNanos();
+            if (!restarting && ++disconnectedSeconds >= MAX_DISCONNECTED_SECONDS) {
+                moveToOtherSite();
+            }
+        } else if (generating && !recentRequests.isEmpty()) {
+            RecentRequest recent = recentRequests.get(random.nextInt(recentRequests.size()));
+            int percent = random.nextInt(100);
+            if (percent < 1) {
+                restarting = true;
+                getSession().close();
+            } else if (percent < 4) {
+                moveToOtherSite();
+                readState(recent.request());
+            } else if (percent < 15) {
+                readState(recent.request());
+            } else if (percent < 50 && recent.site() == site) {
+                sendRequest(recent.request());
+            }
+        }
+    }
+
+    private void moveToOtherSite() {
+        MovePolicy policy = random.nextInt(3) == 0 ? MovePolicy.ACCEPT_OLDER_STATE : MovePolicy.REQUIRE_SEEN_HISTORY;
+        olderStateAccepted |= policy == MovePolicy.ACCEPT_OLDER_STATE;
+        connected = false;
+        disconnectedSeconds = 0;
+        selectOtherSite();
+        // The library repeats these at the new site.
+        unansweredCancelsById.values().forEach(this::recordRequest);
+        getSession().moveToSite(cluster.getClientAddresses(site), policy);
+    }
+
+    private void selectOtherSite() {
+        site = (site + random.nextInt(1, Protocol.MAX_SITE_COUNT)) % Protocol.MAX_SITE_COUNT;
+    }
+
+    private void resumeSession(ResumeToken token) {
+        SessionOptions resumeOptions =
+                options.withResumeToken(token).withConnectTimeout(Duration.ofSeconds(MAX_DISCONNECTED_SECONDS));
+        client.connect(cluster.getClientAddresses(site), resumeOptions, this)
+                .thenAcceptAsync(
+                        opened -> {
+                            session = opened;
+                            restarting = false;
+                            requestsToResend.forEach(this::sendRequest);
+                            requestsToResend.clear();
+                        },
+                        getSession().getExecutor());
+    }
+
+    private void readState(Request request) {
+        Instrument instrument = getInstrument(request);
+        int shard = instrument.shard();
+        long bookReadId = ++lastReadId;
+        long statusReadId = ++lastReadId;
+        addObservation(shard, new ReadStarted(bookReadId));
+        addObservation(shard, new ReadStarted(statusReadId));
+        getSession()
+                .getBook(instrument, 1)
+                .thenAccept(book -> addObservation(shard, new BookRead(bookReadId, book.cursor())));
+        getSession()
+                .getRequestStatus(instrument, request.requestId())
+                .thenAccept(
+                        reports -> addObservation(shard, new StatusRead(statusReadId, request.requestId(), reports)));
+    }
+
+    private void sendRequest(Request request) {
+        if (request instanceof Cancel) {
+            unansweredCancelsById.put(request.requestId(), request);
+        }
+        recordRequest(request);
+        getSession().send(request);
+    }
+
+    private void recordRequest(Request request) {
+        addObservation(getInstrument(request).shard(), new Sent(Observation.readWallNanos(), site, request));
+    }
+
+    private void recordReport(Report report, boolean repeated) {
+        long wallNanos = Observation.readWallNanos();
+        lastActivityWallNanos = wallNanos;
+        unansweredCancelsById.remove(report.requestId());
+        addObservation(report.eventId().shard(), new Received(wallNanos, report, repeated));
+    }
+
+    private void addObservation(int shard, Observation observation) {
+        observationsByShard.get(shard).add(observation);
+    }
+
+    private Session getSession() {
+        return Objects.requireNonNull(session);
+    }
+
+    private static Instrument getInstrument(Request request) {
+        return switch (request) {
+            case Order order -> order.instrument();
+            case Post post -> post.instrument();
+            case Amend amend -> amend.instrument();
+            case Cancel cancel -> cancel.instrument();
+            case MassCancel massCancel -> Objects.requireNonNull(massCancel.instrument());
+        };
+    }
+}

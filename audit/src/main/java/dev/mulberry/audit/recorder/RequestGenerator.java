@@ -1,0 +1,152 @@
+package dev.mulberry.audit.recorder;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws the requests of one account. Supply is slightly below demand, so most postings sell to their last unit, where an
+ * accounting error becomes an oversell. Thread-safe: a dealer's sessions at different sites share one generator, and so
+ * amend and cancel each other's postings, even before those arrive.
+ */
+final class RequestGenerator {
+    static final int ORDERS_PER_DEALER_REQUEST = 25;
+
+    private static final int HOT_INSTRUMENT_PERCENT = 30;
+    private static final int MAX_TARGET_COUNT = 256;
+    private static final int PRICE_LEVEL_COUNT = 4;
+    private static final long MIN_PRICE = Prices.parse("99");
+    private static final long PRICE_STEP = Prices.parse("0.25");
+    private static final long SWEEP_QUANTITY = 1_000_000_000;
+
+    private final AccountRole role;
+    private final List<Instrument> instruments;
+    private final RandomGenerator random;
+
+    /** The account's most recent postings or DAY orders, newest first. */
+    private final List<Target> targets = new ArrayList<>();
+
+    private record Target(long requestId, Instrument instrument, long quantity) {}
+
+    RequestGenerator(AccountRole role, List<Instrument> instruments, RandomGenerator random) {
+        this.role = role;
+        this.instruments = instruments;
+        this.random = random;
+    }
+
+    /** Returns a DAY order that takes everything posted against {@code side}, from all sites. */
+    static Request createSweep(long requestId, Instrument instrument, Side side) {
+        long price = side == Side.BUY ? MIN_PRICE + PRICE_LEVEL_COUNT * PRICE_STEP : MIN_PRICE;
+        return new Order(
+                requestId,
+                instrument,
+                side,
+                price,
+                SWEEP_QUANTITY,
+                0,
+                TimeInForce.DAY,
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+    }
+
+    /** Takes the id under the lock, so that the id of a cancel is above that of its target. */
+    synchronized Request drawRequest(LongSupplier requestIds) {
+        long requestId = requestIds.getAsLong();
+        int permille = targets.isEmpty() ? 0 : random.nextInt(1000);
+        if (role == AccountRole.TRADER) {
+            return permille < 970 ? drawOrder(requestId) : drawCancel(requestId);
+        }
+        return permille < 500 ? drawPost(requestId) : permille < 800 ? drawAmend(requestId) : drawCancel(requestId);
+    }
+
+    private Request drawOrder(long requestId) {
+        Instrument instrument = drawInstrument();
+        long quantity = random.nextInt(500) == 0 ? random.nextLong(200, 1000) : random.nextLong(1, 20);
+        int percent = random.nextInt(100);
+        TimeInForce timeInForce = percent < 2 ? TimeInForce.DAY : percent < 15 ? TimeInForce.FOK : TimeInForce.IOC;
+        long minQuantity = percent >= 90 ? random.nextLong(quantity) + 1 : 0;
+        int quotaWaitMillis = random.nextInt(10) == 0 ? 0 : Protocol.DEFAULT_QUOTA_WAIT_MILLIS;
+        if (timeInForce == TimeInForce.DAY) {
+            addTarget(new Target(requestId, instrument, quantity));
+        }
+        return new Order(
+                requestId,
+                instrument,
+                drawSide(Side.BUY, Side.SELL),
+                drawPrice(),
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis);
+    }
+
+    private Request drawPost(long requestId) {
+        Instrument instrument = drawInstrument();
+        long quantity = random.nextLong(10, 800);
+        long minQuantity = random.nextInt(10) == 0 ? random.nextLong(2, 10) : 0;
+        int suspendAfterMillis = random.nextInt(10) == 0 ? 1500 : 0;
+        addTarget(new Target(requestId, instrument, quantity));
+        return new Post(
+                requestId,
+                instrument,
+                drawSide(Side.SELL, Side.BUY),
+                drawPrice(),
+                quantity,
+                minQuantity,
+                suspendAfterMillis);
+    }
+
+    private Request drawAmend(long requestId) {
+        Target target = targets.get(drawSkewedIndex(targets.size()));
+        boolean changesQuantity = random.nextInt(4) > 0;
+        long quantity = changesQuantity ? random.nextLong(10, 2 * target.quantity()) : Protocol.UNCHANGED;
+        long price = changesQuantity && random.nextBoolean() ? Protocol.UNCHANGED : drawPrice();
+        return new Amend(requestId, target.instrument(), target.requestId(), price, quantity);
+    }
+
+    private Request drawCancel(long requestId) {
+        int index = drawSkewedIndex(targets.size());
+        // A target that stays in the list is cancelled again, or amended after its cancel.
+        Target target = random.nextInt(10) == 0 ? targets.get(index) : targets.remove(index);
+        return random.nextInt(200) == 0
+                ? new MassCancel(requestId, target.instrument())
+                : new Cancel(requestId, target.instrument(), target.requestId());
+    }
+
+    private void addTarget(Target target) {
+        targets.addFirst(target);
+        if (targets.size() > MAX_TARGET_COUNT) {
+            targets.remove(random.nextInt(MAX_TARGET_COUNT / 2, MAX_TARGET_COUNT));
+        }
+    }
+
+    private Instrument drawInstrument() {
+        return instruments.get(
+                random.nextInt(100) < HOT_INSTRUMENT_PERCENT ? 0 : 1 + drawSkewedIndex(instruments.size() - 1));
+    }
+
+    private int drawSkewedIndex(int count) {
+        double fraction = random.nextDouble();
+        return (int) (fraction * fraction * count);
+    }
+
+    private Side drawSide(Side frequentSide, Side rareSide) {
+        return random.nextInt(5) == 0 ? rareSide : frequentSide;
+    }
+
+    private long drawPrice() {
+        return MIN_PRICE + random.nextInt(PRICE_LEVEL_COUNT) * PRICE_STEP;
+    }
+}
