@@ -1,19 +1,19 @@
 package dev.mulberry.audit.check;
 
-import java.util.ArrayDeque;
+import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.Observation.Confirmed;
-import dev.mulberry.client.model.EventId;
 import dev.mulberry.audit.record.Observation.HistoryLost;
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.Protocol;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import dev.mulberry.audit.record.Observation;
-import dev.mulberry.protocol.Protocol;
 import java.util.Queue;
-import dev.mulberry.audit.record.Observation.Received;
-import dev.mulberry.client.model.Report;
-import dev.mulberry.audit.record.ShardRecord.SessionLog;
-import dev.mulberry.audit.record.ShardRecord;
 import java.util.stream.Stream;
 
 /** Matches the fills of one session with the confirmations that cover them. */
@@ -33,7 +33,9 @@ final class ConfirmationCheck {
 
     void checkConfirmations(SessionLog session) {
         for (Observation observation : session.observations()) {
-            if (observation instanceof Received(long _, Report report, boolean repeated) && report.isFill() && !repeated) {
+            if (observation instanceof Received(long _, Report report, boolean repeated)
+                    && report.isFill()
+                    && !repeated) {
                 unconfirmedFillsByOrigin.get(report.eventId().origin()).add(report);
             } else if (observation instanceof Confirmed confirmed) {
                 Queue<Report> fills = unconfirmedFillsByOrigin.get(confirmed.origin());
@@ -52,10 +54,12 @@ final class ConfirmationCheck {
     private void checkConfirmedFill(Report fill, Confirmed confirmed) {
         findings.verifyRule(Rule.FILL_IS_CONFIRMED, true, fill::toString);
         if (shard.wasRetired(confirmed.origin())) {
-            findings.verifyRule(Rule.CONFIRMED_FILL_SURVIVES, !shard.isVoid(fill.eventId()), () -> fill + " " + confirmed);
+            findings.verifyRule(
+                    Rule.CONFIRMED_FILL_SURVIVES, !shard.isVoid(fill.eventId()), () -> fill + " " + confirmed);
         }
         long orderId = fill.maker() ? fill.counterpartyRequestId() : fill.requestId();
-        long sendNanos = RequestTrace.getTrace(tracesById, orderId).getFirstCopy().wallNanos();
+        long sendNanos =
+                RequestTrace.getTrace(tracesById, orderId).getFirstCopy().wallNanos();
         for (Isolation isolation : shard.isolations()) {
             if (isolation.site() == confirmed.origin()
                     && sendNanos > isolation.startWallNanos()

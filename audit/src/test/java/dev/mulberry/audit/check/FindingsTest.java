@@ -1,0 +1,189 @@
+package dev.mulberry.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.Observation.BookRead;
+import dev.mulberry.audit.record.Observation.Confirmed;
+import dev.mulberry.audit.record.Observation.ReadStarted;
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.Observation.StatusRead;
+import dev.mulberry.audit.record.ShardRecord.HistoryRead;
+import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FindingsTest {
+    private static final int SITE_A = 0;
+    private static final int SITE_B = 1;
+    private static final int SITE_C = 2;
+    private static final long READ_ID = 1;
+
+    private final RecordBuilder builder = new RecordBuilder();
+    private final Post soldOutPosting = builder.addPosting(SITE_A, 100);
+    private final Order order = builder.sendOrder(SITE_B, 100);
+    private final Report fill = builder.addFill(SITE_B, order, soldOutPosting);
+
+    @Test
+    void acceptsValidRecord() {
+        Post post = builder.addPosting(SITE_A, 100);
+        builder.historyReads.add(new HistoryRead(SITE_B, false, builder.listEventHashes()));
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 60), post);
+        builder.addAmend(SITE_A, post, 80, 80);
+        Cancel cancel = builder.sendCancel(SITE_A, post);
+        builder.answerCancel(SITE_A, cancel, ReportType.CANCEL_PENDING, Protocol.UNKNOWN_QUANTITY);
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 10), post);
+        builder.answerCancel(SITE_A, cancel, ReportType.CANCELLED, 70);
+        builder.rejectRequest(builder.sendOrder(SITE_B, 10), Reason.OVERLOADED);
+        addRead(new StatusRead(READ_ID, order.requestId(), List.of(fill)));
+        addRead(new BookRead(READ_ID, new Cursor(0, 3, 0)));
+        builder.historyReads.add(new HistoryRead(SITE_C, true, builder.listEventHashes()));
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void detectsCorruptionOfEachRuleAndNoOther(Rule rule) {
+        getCorruption(rule).run();
+
+        assertThat(builder.findViolatedRules()).containsExactly(rule);
+    }
+
+    @Test
+    void acceptsVoidFillOfQuantityInDoubt() {
+        Post post = builder.addPosting(SITE_A, 10);
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 4), post));
+        builder.addDealerReport(SITE_A, ReportType.IN_DOUBT, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void detectsResaleOfQuantityThatLostSiteSold() {
+        Post post = builder.addPosting(SITE_A, 10);
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 4), post));
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 10), post);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.NO_OVERSELL);
+    }
+
+    @Test
+    void detectsOversellThatLaterIncreaseCovers() {
+        builder.addFill(SITE_C, builder.sendOrder(SITE_C, 1), soldOutPosting);
+        builder.addAmend(SITE_A, soldOutPosting, 101, 101);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.NO_OVERSELL);
+    }
+
+    /** The switch is exhaustive, so a new rule does not compile without a corruption. */
+    private Runnable getCorruption(Rule rule) {
+        List<Observation> traderLog = builder.trader.observations();
+        return switch (rule) {
+            case NO_OVERSELL -> () -> builder.addFill(SITE_C, builder.sendOrder(SITE_C, 1), soldOutPosting);
+            case QUANTITY_AS_REQUESTED -> () -> builder.addAmend(SITE_A, soldOutPosting, 50, 101);
+            case NO_LOST_INVENTORY -> () -> builder.addAmend(SITE_A, soldOutPosting, 101, 101);
+            case ORDER_TERMS_RESPECTED -> () -> fillFromNewPosting(SITE_C, builder.sendOrder(SITE_B, 5));
+            case EXECUTED_AT_MOST_ONCE ->
+                () -> builder.addDealerReport(
+                        SITE_A, ReportType.POSTED, soldOutPosting.requestId(), 0, 100, Protocol.UNKNOWN_QUANTITY);
+            case REJECTION_CHANGES_NOTHING -> () -> builder.rejectRequest(order, Reason.OVERLOADED);
+            case REPORT_SURVIVES -> builder.history::removeLast;
+            case CONFIRMED_FILL_SURVIVES -> this::loseConfirmedFill;
+            case CONFIRMATION_NEEDS_SECOND_SITE ->
+                () -> builder.isolations.add(new Isolation(SITE_B, 0, Long.MAX_VALUE));
+            case FILL_IS_CONFIRMED -> () -> traderLog.removeIf(Confirmed.class::isInstance);
+            case SITES_CONVERGE ->
+                () -> builder.historyReads.add(
+                        new HistoryRead(SITE_B, true, builder.listEventHashes().subList(0, 1)));
+            case STABLE_HISTORY_IS_APPEND_ONLY ->
+                () -> builder.historyReads.add(
+                        new HistoryRead(SITE_B, false, builder.listEventHashes().reversed()));
+            case HISTORY_IS_ORDERED -> () -> Collections.reverse(builder.history);
+            case REPORTS_ARRIVE_IN_ORDER -> () -> traderLog.add(1, traderLog.get(1));
+            case NO_FILL_IS_MISSED ->
+                () -> builder.dealer
+                        .observations()
+                        .removeIf(observation -> observation instanceof Received received
+                                && received.report().isFill());
+            case READ_YOUR_WRITES -> () -> addRead(new StatusRead(READ_ID, order.requestId(), List.of()));
+            case MONOTONIC_READS -> () -> addRead(new BookRead(READ_ID, new Cursor(1, 0, 0)));
+            case WRITES_FOLLOW_READS -> this::stampOrderBeforeSeenFill;
+            case REQUEST_IS_ANSWERED -> () -> builder.sendOrder(SITE_B, 5);
+            case CANCEL_IS_ACCEPTED ->
+                () -> builder.rejectRequest(builder.sendCancel(SITE_A, soldOutPosting), Reason.OVERLOADED);
+            case CANCEL_IS_LOCAL -> this::delayCancel;
+            case CANCEL_STOPS_LOCAL_FILLS -> this::fillAfterLocalCancel;
+            case FINAL_CANCEL_IS_EXACT ->
+                () -> builder.answerCancel(
+                        SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
+            case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
+            case TIMESTAMP_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ZERO, Duration.ofMillis(601));
+        };
+    }
+
+    private void addRead(Observation answer) {
+        builder.trader.observations().addAll(List.of(new ReadStarted(READ_ID), answer));
+    }
+
+    private void fillFromNewPosting(int site, Order newOrder) {
+        builder.addFill(site, newOrder, builder.addPosting(SITE_A, newOrder.quantity()));
+    }
+
+    private void loseConfirmedFill() {
+        Post post = builder.addPosting(SITE_A, 5);
+        Report lostFill = builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 5), post);
+        builder.trader
+                .observations()
+                .add(new Confirmed(builder.nowNanos, SITE_C, lostFill.eventId().position()));
+        builder.retireSite(lostFill);
+        builder.addDealerReport(SITE_A, ReportType.IN_DOUBT, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
+    }
+
+    private void stampOrderBeforeSeenFill() {
+        Post post = builder.addPosting(SITE_A, 10);
+        builder.timestampOffsetNanos = 1000;
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+        builder.timestampOffsetNanos = 0;
+        builder.addFill(SITE_C, builder.sendOrder(SITE_C, 5), post);
+        builder.history.sort(Comparator.comparingLong(HistoryEvent::timestamp));
+    }
+
+    private void delayCancel() {
+        Cancel cancel = builder.sendCancel(SITE_A, soldOutPosting);
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        builder.rejectRequest(builder.sendOrder(SITE_A, 5), Reason.CLOCK_UNSYNCHRONIZED);
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(5);
+        builder.answerCancel(SITE_A, cancel, ReportType.CANCELLED, 100);
+    }
+
+    private void fillAfterLocalCancel() {
+        Post post = builder.addPosting(SITE_A, 10);
+        Cancel cancel = builder.sendCancel(SITE_B, post);
+        builder.answerCancel(SITE_B, cancel, ReportType.CANCEL_PENDING, Protocol.UNKNOWN_QUANTITY);
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+        builder.answerCancel(SITE_B, cancel, ReportType.CANCELLED, 5);
+    }
+
+    private void fillWithClockOffsets(Duration wallOffset, Duration timestampOffset) {
+        builder.wallOffsetNanos = wallOffset.toNanos();
+        builder.timestampOffsetNanos = timestampOffset.toNanos();
+        fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+    }
+}

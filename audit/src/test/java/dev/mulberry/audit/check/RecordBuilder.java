@@ -1,0 +1,205 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Observation.Confirmed;
+import dev.mulberry.audit.record.Observation.HistoryLost;
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.Observation.Rejected;
+import dev.mulberry.audit.record.Observation.Sent;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.HistoryRead;
+import dev.mulberry.audit.record.ShardRecord.Isolation;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Writes the record of a dealer and a trader. The history follows the reports, and tests may then corrupt either. */
+final class RecordBuilder {
+    static final Instrument BOND = new Instrument(0, "BOND", 0);
+    static final long PRICE = 100;
+
+    final SessionLog dealer = new SessionLog(1, new ArrayList<>());
+    final SessionLog trader = new SessionLog(2, new ArrayList<>());
+    final List<HistoryEvent> history = new ArrayList<>();
+    final List<HistoryRead> historyReads = new ArrayList<>();
+    final List<EventId> cutOffs = new ArrayList<>();
+    final List<Isolation> isolations = new ArrayList<>();
+
+    long nowNanos = TimeUnit.HOURS.toNanos(1);
+    long wallOffsetNanos;
+    long timestampOffsetNanos;
+
+    private final long[] lastPositions = new long[Protocol.MAX_SITE_COUNT];
+    private long lastRequestId;
+
+    List<Rule> findViolatedRules() {
+        Findings findings = new Findings();
+        findings.checkShard(new ShardRecord(List.of(dealer, trader), history, historyReads, cutOffs, isolations));
+        return findings.getViolatedRules();
+    }
+
+    List<Long> listEventHashes() {
+        return history.stream().map(HistoryEvent::hash).toList();
+    }
+
+    Post addPosting(int site, long quantity) {
+        Post post = sendRequest(dealer, site, Post.offer(++lastRequestId, BOND, PRICE, quantity));
+        addDealerReport(site, ReportType.POSTED, post.requestId(), 0, quantity, Protocol.UNKNOWN_QUANTITY);
+        return post;
+    }
+
+    void addAmend(int site, Post post, long requestedQuantity, long finalQuantity) {
+        Amend amend = sendRequest(dealer, site, Amend.ofQuantity(++lastRequestId, post, requestedQuantity));
+        addDealerReport(
+                site,
+                ReportType.AMENDED,
+                amend.requestId(),
+                post.requestId(),
+                finalQuantity,
+                Protocol.UNKNOWN_QUANTITY);
+    }
+
+    Cancel sendCancel(int site, Post post) {
+        return sendRequest(dealer, site, Cancel.of(++lastRequestId, post));
+    }
+
+    void answerCancel(int site, Cancel cancel, ReportType type, long filledQuantity) {
+        addDealerReport(site, type, cancel.requestId(), cancel.targetRequestId(), 0, filledQuantity);
+    }
+
+    Order sendOrder(int site, long quantity) {
+        return sendRequest(trader, site, Order.buy(++lastRequestId, BOND, PRICE, quantity));
+    }
+
+    void rejectRequest(Request request, Reason reason) {
+        (request instanceof Order ? trader : dealer)
+                .observations()
+                .add(new Rejected(++nowNanos, request.requestId(), reason));
+    }
+
+    /** Adds a fill that both parties receive and that is confirmed, and returns the trader's report. */
+    Report addFill(int site, Order order, Post post) {
+        Report fill = addUnshippedFill(site, order, post);
+        EventId eventId = fill.eventId();
+        addEvent(fill);
+        Report makerFill = new Report(
+                eventId,
+                fill.timestamp(),
+                ReportType.FILL,
+                Reason.NONE,
+                false,
+                false,
+                true,
+                dealer.accountId(),
+                BOND.id(),
+                post.requestId(),
+                0,
+                Side.SELL,
+                PRICE,
+                fill.quantity(),
+                Protocol.UNKNOWN_QUANTITY,
+                Protocol.UNKNOWN_QUANTITY,
+                trader.accountId(),
+                order.requestId());
+        dealer.observations().add(new Received(nowNanos, makerFill, false));
+        Confirmed confirmed = new Confirmed(++nowNanos, site, eventId.position());
+        trader.observations().add(confirmed);
+        dealer.observations().add(confirmed);
+        return fill;
+    }
+
+    /** Adds a fill that only the trader receives, and that is not in the history. */
+    Report addUnshippedFill(int site, Order order, Post post) {
+        Report fill = new Report(
+                allocateEventId(site),
+                ++nowNanos + timestampOffsetNanos,
+                ReportType.FILL,
+                Reason.NONE,
+                true,
+                false,
+                false,
+                trader.accountId(),
+                BOND.id(),
+                order.requestId(),
+                0,
+                Side.BUY,
+                PRICE,
+                order.quantity(),
+                order.quantity(),
+                0,
+                dealer.accountId(),
+                post.requestId());
+        trader.observations().add(new Received(nowNanos, fill, false));
+        return fill;
+    }
+
+    /** Retires the site of {@code firstVoidFill}. */
+    void retireSite(Report firstVoidFill) {
+        EventId cutOff = new EventId(
+                0, firstVoidFill.eventId().origin(), firstVoidFill.eventId().position() - 1);
+        cutOffs.add(cutOff);
+        trader.observations().add(new HistoryLost(cutOff));
+    }
+
+    void addDealerReport(int site, ReportType type, long requestId, long targetId, long quantity, long filledQuantity) {
+        boolean terminal = type != ReportType.CANCEL_PENDING && type != ReportType.IN_DOUBT;
+        Report report = new Report(
+                allocateEventId(site),
+                ++nowNanos + timestampOffsetNanos,
+                type,
+                Reason.NONE,
+                terminal,
+                false,
+                false,
+                dealer.accountId(),
+                BOND.id(),
+                requestId,
+                targetId,
+                Side.SELL,
+                PRICE,
+                quantity,
+                filledQuantity,
+                Protocol.UNKNOWN_QUANTITY,
+                0,
+                0);
+        dealer.observations().add(new Received(nowNanos, report, false));
+        addEvent(report);
+    }
+
+    private <T extends Request> T sendRequest(SessionLog session, int site, T request) {
+        session.observations().add(new Sent(++nowNanos, site, request));
+        return request;
+    }
+
+    private EventId allocateEventId(int site) {
+        return new EventId(0, site, ++lastPositions[site]);
+    }
+
+    private void addEvent(Report report) {
+        history.add(new HistoryEvent(
+                report.eventId(),
+                report.timestamp(),
+                nowNanos + wallOffsetNanos,
+                report.isFill(),
+                report.accountId(),
+                report.requestId(),
+                report.counterpartyAccountId(),
+                report.counterpartyRequestId(),
+                report.price(),
+                report.quantity(),
+                history.size()));
+    }
+}
