@@ -125,7 +125,9 @@ final class SessionLayer extends ApplicationAdapter implements Log {
     /** Ends the text at its first control character, which keeps quoted messages and their passwords out of the log. */
     @Override
     public void onEvent(String text) {
-        LOGGER.info("{}: {}", sessionId, text.replaceFirst("(?s)\\p{Cntrl}.*", ""));
+        if (!text.startsWith("Resending message")) {
+            LOGGER.info("{}: {}", sessionId, text.replaceFirst("(?s)\\p{Cntrl}.*", ""));
+        }
     }
 
     @Override

@@ -168,6 +168,7 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     }
 
     private void receiveBytes() throws IOException {
+        connection.setCurrentTimeMillis(System.currentTimeMillis());
         if (connection.receive() < 0) {
             throw new EOFException("the gateway closed the connection");
         }

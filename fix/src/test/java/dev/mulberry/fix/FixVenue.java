@@ -110,11 +110,11 @@ final class FixVenue implements AutoCloseable {
     }
 
     Socket openSocket(int gateway) throws IOException {
-        Socket socket = sslContext
-                .getSocketFactory()
-                .createSocket(
-                        InetAddress.getLoopbackAddress(),
-                        gateways[gateway].getListenAddress().getPort());
+        return openSocketToPort(gateways[gateway].getListenAddress().getPort());
+    }
+
+    Socket openSocketToPort(int port) throws IOException {
+        Socket socket = sslContext.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(30_000);
         return socket;
