@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The scan runs until the event loop ends.
 final class SessionLoop {
-    private static final long TICK_MILLIS = 20;
+    private static final long TICK_MILLIS = 10;
 
     private final EventLoop eventLoop;
     private final Bootstrap bootstrap;

@@ -7,6 +7,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
  */
 final class PendingRequests {
-    private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A scan visits every request, so it must be rare: an overloaded session has to spend its time reading answers. */
+    private static final int EXPIRY_SCANS_PER_TIMEOUT = 16;
 
     private static final class Entry {
         final Request request;
@@ -62,6 +66,8 @@ final class PendingRequests {
     private final RequestEncoder encoder;
     private final SessionOptions options;
     private final SessionListener listener;
+    private final List<Entry> rejectedEntries = new ArrayList<>();
+    private long nextRetryNanos = Long.MAX_VALUE;
     private long nextScanNanos;
 
     PendingRequests(Cursors cursors, SessionOptions options, SessionListener listener) {
@@ -88,7 +94,7 @@ final class PendingRequests {
             return;
         }
         if (entriesById.isEmpty()) {
-            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            nextScanNanos = nowNanos + options.getRequestTimeout().toNanos();
         }
         Entry entry = new Entry(request, nowNanos + options.getRequestTimeout().toNanos());
         sendEntry(entry, writer);
@@ -138,7 +144,9 @@ final class PendingRequests {
             entry.uncertain = false;
         }
         boolean retry = Protocol.isTransient(reason) && (entry.uncertain || entry.request.isCancel());
-        if (!retry) {
+        if (retry) {
+            rejectedEntries.add(entry);
+        } else {
             abandonEntry(entry, reason, detail);
         }
     }
@@ -173,17 +181,24 @@ final class PendingRequests {
 
     /** Expires and retries requests, and returns the next deadline. */
     long poll(@Nullable FrameWriter writer, long nowNanos) {
+        if (nowNanos >= nextRetryNanos) {
+            rejectedEntries.stream()
+                    .filter(entry -> !entry.inFlight && entry.equals(entriesById.get(entry.request.requestId())))
+                    .forEach(entry -> sendEntry(entry, writer));
+            rejectedEntries.clear();
+        }
+        nextRetryNanos =
+                rejectedEntries.isEmpty() ? Long.MAX_VALUE : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
         if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
-            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            nextScanNanos = nowNanos + options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
             for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
                 abandonEntry(
                         expired,
                         Reason.UNAVAILABLE,
                         "no answer within " + options.getRequestTimeout().toMillis() + " ms");
             }
-            resendRequests(writer);
         }
-        return entriesById.isEmpty() ? Long.MAX_VALUE : nextScanNanos;
+        return entriesById.isEmpty() ? Long.MAX_VALUE : Math.min(nextScanNanos, nextRetryNanos);
     }
 
     private void recordCancelState(long requestId, @Nullable Entry entry, boolean terminal) {
