@@ -23,6 +23,7 @@ import quickfix.field.ExecType;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
+import quickfix.field.MassCancelRejectReason;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgType;
@@ -166,6 +167,7 @@ final class Answers {
                 : report.set(
                                 MassCancelResponse.FIELD,
                                 MassCancelResponse.CANCEL_REQUEST_REJECTED_SEE_MASSCANCELREJECTREASON)
+                        .set(MassCancelRejectReason.FIELD, MassCancelRejectReason.MASS_CANCEL_NOT_SUPPORTED)
                         .set(Text.FIELD, refusal.getText());
     }
 

@@ -7,24 +7,34 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import quickfix.FieldException;
+import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.CashOrderQty;
+import quickfix.field.DiscretionInst;
 import quickfix.field.EffectiveTime;
 import quickfix.field.ExecInst;
 import quickfix.field.ExpireDate;
 import quickfix.field.ExpireTime;
 import quickfix.field.MaxFloor;
+import quickfix.field.MaxShow;
 import quickfix.field.MinQty;
 import quickfix.field.MsgType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.PegOffsetValue;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.PriceType;
+import quickfix.field.SendingTime;
 import quickfix.field.StopPx;
 import quickfix.field.Symbol;
+import quickfix.field.SymbolSfx;
 
 /** A client's application message, which has passed the FIX 4.4 dictionary, read in the venue's terms. */
 record InboundMessage(Message message, InstrumentDirectory directory) {
@@ -52,6 +62,7 @@ record InboundMessage(Message message, InstrumentDirectory directory) {
     }
 
     Terms parseTerms() throws RequestRefusal {
+        requireFresh();
         requireValue(OrdType.FIELD, "OrdType must be 2 (limit)", "2");
         requireValue(PriceType.FIELD, "PriceType must be 1 (percent of par) or 2 (per unit)", "", "1", "2");
         // Ignoring one of these would execute something other than what the client asked for.
@@ -61,7 +72,12 @@ record InboundMessage(Message message, InstrumentDirectory directory) {
                 MaxFloor.FIELD,
                 ExpireTime.FIELD,
                 ExpireDate.FIELD,
-                EffectiveTime.FIELD)) {
+                EffectiveTime.FIELD,
+                SymbolSfx.FIELD,
+                CashOrderQty.FIELD,
+                PegOffsetValue.FIELD,
+                DiscretionInst.FIELD,
+                MaxShow.FIELD)) {
             requireValue(tag, "tag " + tag + " is not supported", "");
         }
         long quantity = parseQuantity(OrderQty.FIELD, "OrderQty");
@@ -76,6 +92,27 @@ record InboundMessage(Message message, InstrumentDirectory directory) {
     void requireValue(int tag, String rule, String... allowedValues) throws RequestRefusal {
         if (!List.of(allowedValues).contains(getText(tag))) {
             throw new RequestRefusal(Reason.INVALID_ARGUMENT, rule);
+        }
+    }
+
+    /** Refuses a price that the client resends long after it chose it. Both times come from the client's clock. */
+    private void requireFresh() throws RequestRefusal {
+        Duration age;
+        try {
+            age = Duration.between(
+                    message.getHeader()
+                            .getUtcTimeStamp(
+                                    message.getHeader().isSetField(OrigSendingTime.FIELD)
+                                            ? OrigSendingTime.FIELD
+                                            : SendingTime.FIELD),
+                    message.getHeader().getUtcTimeStamp(SendingTime.FIELD));
+        } catch (FieldNotFound | FieldException e) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "SendingTime or OrigSendingTime is invalid");
+        }
+        if (age.compareTo(VenueRequests.MAX_RESEND_AGE) > 0) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "OrigSendingTime is " + age.toSeconds() + " s old, so the price may be stale");
         }
     }
 

@@ -194,6 +194,9 @@ final class ReportTranslator {
         }
         FixOrder order = orders.findOrder(request.orderId()).orElse(null);
         if (!request.createsOrder() && !request.clOrdId().isEmpty()) {
+            if (order != null && order.state() == State.PENDING_REPLACE && request.kind() != Kind.CANCEL) {
+                order = orders.saveOrder(order.withState(State.ACCEPTED));
+            }
             output.accept(Answers.rejectCancel(request.clOrdId(), order, request.kind() != Kind.CANCEL, refusal));
         } else if (request.createsOrder()
                 && order != null

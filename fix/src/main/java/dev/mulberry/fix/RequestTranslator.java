@@ -73,13 +73,14 @@ final class RequestTranslator {
                 replaceOrder(clOrdId, findTarget(message), parseTerms(message));
             case MsgType.ORDER_CANCEL_REQUEST -> {
                 FixOrder order = findTarget(message);
-                abortReplacement(order);
+                // A replacement placed after this cancel would escape it.
+                venue.abortReplacement(order);
                 venue.sendRequest(Kind.CANCEL, clOrdId, order, order.terms());
             }
             default -> {
                 Instrument instrument =
                         parseScope(message, MassCancelRequestType.FIELD).orElse(null);
-                listOpenOrders(instrument).forEach(this::abortReplacement);
+                listOpenOrders(instrument).forEach(venue::abortReplacement);
                 venue.sendMassCancel(clOrdId, instrument);
             }
         }
@@ -101,13 +102,6 @@ final class RequestTranslator {
                     "the order is " + order.state());
         } else {
             venue.sendRequest(Kind.REPLACE, clOrdId, orders.saveOrder(order.withState(State.PENDING_REPLACE)), terms);
-        }
-    }
-
-    /** A replacement that has not been placed yet would escape a cancel, so it must never be placed. */
-    private void abortReplacement(FixOrder order) {
-        if (order.state() == State.PENDING_REPLACE && !isDealer()) {
-            orders.saveOrder(order.withState(State.PENDING_CANCEL));
         }
     }
 

@@ -63,7 +63,9 @@ final class VenueBridge implements SessionListener {
                 new RequestTranslator(orders, venue, output), new ReportTranslator(orders, venue, output));
         store.recordLogon();
         orders.deleteExpiredRows();
-        venue.resumeOpenRequests();
+        for (FixRequest amend : venue.resumeOpenRequests()) {
+            getReports().onRejected(amend.id(), Reason.OUTCOME_UNKNOWN, "the replace is too old to resend");
+        }
     }
 
     void onMessage(Message message) {

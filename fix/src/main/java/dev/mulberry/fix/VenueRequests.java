@@ -8,7 +8,9 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends one FIX session's requests to the venue so that each runs at most once, across any crash. */
 final class VenueRequests {
     /** After this long, an order that may never have reached the venue is cancelled instead of being placed late. */
-    private static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
+    static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
 
     private final Session venue;
     private final OrderStore orders;
@@ -61,18 +63,32 @@ final class VenueRequests {
                 allocateRequestId(), Kind.MASS_CANCEL, clOrdId, getLogon().getSite(), 0, 0, scope));
     }
 
-    /** Continues the requests that an earlier connection left without an answer. */
-    void resumeOpenRequests() {
+    /** Continues the requests that an earlier connection left without an answer, and returns the amends it gave up on. */
+    List<FixRequest> resumeOpenRequests() {
         long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
+        List<FixRequest> abandonedAmends = new ArrayList<>();
         for (FixRequest request : orders.listOpenRequests()) {
-            if (request.createsOrder()
-                    && (request.id() < oldestResendableId
-                            || request.site() != getLogon().getSite())) {
+            boolean stale = request.id() < oldestResendableId
+                    || request.site() != getLogon().getSite();
+            if (stale && request.kind() == Kind.REPLACE) {
+                orders.findOrder(request.orderId()).ifPresent(this::abortReplacement);
+            }
+            if (stale && request.kind() == Kind.AMEND) {
+                abandonedAmends.add(request);
+            } else if (stale && request.createsOrder()) {
                 withdrawOrder(request);
             } else {
                 resentRequestIds.add(request.id());
                 commit.deferOutput(() -> venue.send(request.toVenueRequest()));
             }
+        }
+        return abandonedAmends;
+    }
+
+    /** Turns a trader's replacement that has not been placed yet into a plain cancel. */
+    void abortReplacement(FixOrder order) {
+        if (order.state() == FixOrder.State.PENDING_REPLACE && getLogon().role() != AccountRole.DEALER) {
+            orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL));
         }
     }
 

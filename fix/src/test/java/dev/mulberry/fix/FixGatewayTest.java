@@ -135,6 +135,8 @@ class FixGatewayTest {
     @ParameterizedTest
     @CsvSource({
         "54=1|40=1|38=5,OrdType",
+        "54=1|40=2|44=1|38=5|210=1,tag 210",
+        "43=Y|122=20200101-00:00:00|54=1|40=2|44=100|38=5,stale",
         "54=5|40=2|44=1|38=5,Side",
         "54=1|40=2|38=5,INVALID_PRICE",
         "54=1|40=2|44=0.000000001|38=5,8 decimals",
@@ -143,9 +145,28 @@ class FixGatewayTest {
         "54=1|40=2|44=4.2|423=9|38=5,PriceType"
     })
     void anUnsupportedOrderIsRejectedWithItsCause(String fields, String expectedCause) throws Exception {
-        trader.sendRequest("D", "11=bad|" + fields + "|" + bond);
+        trader.sendRequest("D", fields + "|11=bad|" + bond);
 
         assertThat(getField(trader.expectMessage("35=8|11=bad|150=8|39=8"), 58)).contains(expectedCause);
+    }
+
+    @Test
+    void aReplaceAtAnotherSiteIsPendingUntilTheHomeAnswers() throws Exception {
+        venue.crashAndRestartGateway(0, 1);
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
+        venue.getCluster().applyFault(Fault.parse("partition", "b", ""));
+        dealer.sendRequest("G", "11=reprice|41=offer|54=2|40=2|44=99|38=3000|" + bond);
+        dealer.expectMessage("150=E|39=E");
+        venue.getCluster().applyFault(Fault.parse("heal", "b", ""));
+        dealer.expectMessage("150=5|39=0");
+        venue.crashAndRestartGateway(0, 0);
+    }
+
+    @Test
+    void aMassCancelOfOneSideIsRejected() throws Exception {
+        dealer.sendRequest("q", "11=bids|530=7|54=1");
+
+        dealer.expectMessage("35=r|11=bids|531=0|532=0");
     }
 
     @Test
