@@ -174,6 +174,7 @@ public final class Simulation {
     public void replaceSite(String siteName) {
         int site = NodeId.parseSiteName(siteName);
         cluster.getNodes(site).forEach(SimulatedNode::bootstrap);
+        getNetwork().replaceSiteNetwork(site);
         checkers.recordSiteReplacement(site);
         lostSites.remove(site);
         cluster.getNodes(site).forEach(SimulatedNode::healAll);

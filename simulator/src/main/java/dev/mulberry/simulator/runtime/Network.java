@@ -1,6 +1,7 @@
 package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Network {
     private final List<Predicate<Message>> cuts = new ArrayList<>();
     private final List<Rule> rules = new ArrayList<>();
     private final Long2LongHashMap lastArrivalNanosByConnection = new Long2LongHashMap(0);
+    private final int[] replacementCounts = new int[NodeId.MAX_SITE_COUNT];
     private final Scheduler scheduler;
     private final IntFunction<@Nullable NodeProcess> processFinder;
 
@@ -49,11 +51,11 @@ public final class Network {
 
     /** Keeps the selected messages until the fault's own heal, and then delivers them even to a restarted node. */
     public Fault holdMessages(Predicate<Message> selector) {
-        List<Message> held = new ArrayList<>();
-        Fault rule = addRule(selector, held::add);
+        List<Runnable> held = new ArrayList<>();
+        Fault rule = addRule(selector, message -> held.add(createLateDelivery(message)));
         return () -> {
             rule.heal();
-            held.forEach(this::deliverToCurrentProcess);
+            held.forEach(Runnable::run);
             held.clear();
         };
     }
@@ -70,9 +72,14 @@ public final class Network {
             }
             if (random.nextDouble() < probability) {
                 long arrivalNanos = drawArrivalTime(message) + random.nextLong(maxDelay.toNanos());
-                scheduler.scheduleAt(arrivalNanos, () -> deliverToCurrentProcess(message));
+                scheduler.scheduleAt(arrivalNanos, createLateDelivery(message));
             }
         });
+    }
+
+    /** Loses the messages that are delayed inside a site, because its replacement has a network of its own. */
+    public void replaceSiteNetwork(int site) {
+        replacementCounts[site]++;
     }
 
     /** Ends all faults. Held messages are lost. */
@@ -125,11 +132,17 @@ public final class Network {
         return true;
     }
 
-    private void deliverToCurrentProcess(Message message) {
-        NodeProcess receiver = processFinder.apply(message.getDestinationNodeId());
-        if (receiver != null) {
-            receiver.deliver(message);
-        }
+    private Runnable createLateDelivery(Message message) {
+        int site = Address.getSite(message.destination());
+        int replacementCount = replacementCounts[site];
+        return () -> {
+            NodeProcess receiver = processFinder.apply(message.getDestinationNodeId());
+            boolean isNetworkGone =
+                    Address.getSite(message.source()) == site && replacementCounts[site] != replacementCount;
+            if (receiver != null && !isNetworkGone) {
+                receiver.deliver(message);
+            }
+        };
     }
 
     private long drawArrivalTime(Message message) {

@@ -10,6 +10,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.Operator;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -58,14 +59,14 @@ final class SiteLoss {
         simulation.declareSiteLost(siteName);
         damageSite();
         simulation.runFor(choices.chooseDuration(4000));
-        CompletableFuture<String> retirement =
-                simulation.getOperator(choices.chooseSiteName()).retireSite(siteName);
+        Operator operator = simulation.getOperator(choices.chooseSiteName());
+        CompletableFuture<String> retirement = operator.retireSite(siteName);
         simulation.runFor(choices.chooseDuration(2000));
         simulation.getClients().stream()
                 .filter(client -> client.getSiteName().equals(siteName))
                 .forEach(client -> client.moveToSite(choices.chooseSiteName(), MovePolicy.ACCEPT_OLDER_STATE));
         if (choices.getRandom().nextBoolean()) {
-            replaceSiteAfter(retirement);
+            replaceSiteAfter(retirement, operator);
         }
     }
 
@@ -100,13 +101,13 @@ final class SiteLoss {
         return shardCount == simulation.getCluster().getSettings().shardCount();
     }
 
-    private void replaceSiteAfter(CompletableFuture<String> retirement) {
+    private void replaceSiteAfter(CompletableFuture<String> retirement, Operator operator) {
         for (int second = 0; second < MAX_RETIREMENT_SECONDS && !retirement.isDone(); second++) {
             simulation.runFor(Duration.ofSeconds(1));
         }
         if (retirement.isDone()) {
             recorder.recordOccurrence("fault.site_replaced", siteName);
-            var _ = simulation.getOperator(choices.chooseSiteName()).joinSite(siteName);
+            var _ = operator.joinSite(siteName);
             simulation.replaceSite(siteName);
         }
     }

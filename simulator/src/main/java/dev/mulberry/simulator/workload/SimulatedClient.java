@@ -86,9 +86,10 @@ public final class SimulatedClient {
         return tracked;
     }
 
-    /** Repeats the last request once, if this site has given its final report. */
+    /** Repeats the last request once, if this site has given its final report. The session repeats cancels itself. */
     void repeatLastRequest() {
         if (lastRequest != null
+                && !lastRequest.getRequest().isCancel()
                 && lastRequest.getSite() == site
                 && lastRequest.getReports().stream().anyMatch(Report::terminal)) {
             repeat(lastRequest);
