@@ -7,13 +7,9 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
-import dev.mulberry.node.replica.codec.MessageHeaderEncoder;
-import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.node.runtime.Topology;
-import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftHost;
 import dev.mulberry.raft.RaftSettings;
@@ -30,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +46,7 @@ public final class Replica {
     private final int indexInHost;
     private final int group;
     private final NodeContext node;
-    private final Transport transport;
-    private final int address;
+    private final ReplicaSender sender;
     private final int maxDeferredBytes;
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
@@ -75,8 +69,7 @@ public final class Replica {
         this.indexInHost = indexInHost;
         this.group = group;
         this.node = host.getNodeContext();
-        this.transport = loop.getTransport();
-        this.address = getAddressOn(node.getNodeId());
+        this.sender = new ReplicaSender(group, host);
         this.maxDeferredBytes = node.getSettings().scaleSize(MAX_DEFERRED_BYTES, 1);
         this.stateMachine = stateMachine;
         this.snapshotFile =
@@ -135,7 +128,7 @@ public final class Replica {
 
     /** Sends a message from this replica's address, and returns false if it was dropped. */
     public boolean send(int destination, DirectBuffer buffer, int offset, int length) {
-        return transport.send(address, destination, buffer, offset, length);
+        return sender.send(destination, buffer, offset, length);
     }
 
     public void requestPoll() {
@@ -191,7 +184,7 @@ public final class Replica {
     long poll(long nowNanos) {
         int leaderId = raftGroup.getLeaderId();
         applyDeferred = leaderId != RaftGroup.NO_NODE
-                && leaderId != Address.getNodeId(address)
+                && leaderId != node.getNodeId()
                 && raftGroup.getUnappliedBytes() < maxDeferredBytes;
         raftGroup.setApplyPaused(applyDeferred);
         long raftDeadlineNanos = raftGroup.poll(nowNanos);
@@ -252,16 +245,7 @@ public final class Replica {
                         snapshotFile.getDurableIndex(),
                         appliedBytes));
         if (leader) {
-            MutableDirectBuffer buffer = host.getSendBuffer();
-            int length = new LeaderAnnouncementEncoder()
-                    .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
-                    .group(group)
-                    .term(raftGroup.getTerm())
-                    .limit();
-            for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
-                send(Address.ofGateway(nodeId, Address.ALL), buffer, 0, length);
-                send(Address.ofControl(nodeId), buffer, 0, length);
-            }
+            sender.announceLeadership(raftGroup.getTerm());
         }
     }
 
@@ -288,16 +272,11 @@ public final class Replica {
     }
 
     void sendTransferMessage(int nodeId, TransferMessage message) {
-        MutableDirectBuffer buffer = host.getSendBuffer();
-        send(Address.toBulk(getAddressOn(nodeId)), buffer, 0, TransferCodec.encode(message, buffer));
+        sender.sendTransferMessage(nodeId, message);
     }
 
     void incrementCounter(String name) {
         node.getCounters().getCounter(name).increment();
-    }
-
-    private int getAddressOn(int nodeId) {
-        return group == Topology.CONTROL_GROUP ? Address.ofControl(nodeId) : Address.ofShard(nodeId, group);
     }
 
     /** Loads the snapshot, if there is one, into the state machine. Returns null if it is damaged. */
@@ -350,7 +329,7 @@ public final class Replica {
     private final class RaftCallbacks implements RaftHost {
         @Override
         public void send(int nodeId, DirectBuffer message, int offset, int length) {
-            Replica.this.send(getAddressOn(nodeId), message, offset, length);
+            sender.sendToReplica(nodeId, message, offset, length);
         }
 
         @Override
