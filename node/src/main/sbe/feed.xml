@@ -4,7 +4,7 @@
 
   A subscription is an ordered channel in both directions. Each transport message is a RequestBatch or a FeedBatch
   followed by its items, which are SBE messages too. Batches are numbered from 1, and any gap ends the subscription.
-  Queries are outside the subscription: they keep no state at the leader, and the gateway repeats them.
+  Queries are outside the subscription: the gateway repeats each step until it is answered.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.feed.codec" id="5"
                    version="1" byteOrder="littleEndian">

@@ -65,11 +65,13 @@ final class FakeClient implements ClientConnection {
     private final ByteArrayOutputStream input = new ByteArrayOutputStream();
     private final Map<Integer, Cursor> deliveredByShard = new TreeMap<>();
     private final List<Report> unconfirmedFills = new ArrayList<>();
+    private final AllocationMeter meter;
     private final ClientConnectionListener gateway;
     private int site;
     private long unreadBytes;
 
-    FakeClient(ClientAcceptor acceptor) {
+    FakeClient(AllocationMeter meter, ClientAcceptor acceptor) {
+        this.meter = meter;
         gateway = acceptor.acceptConnection(this);
     }
 
@@ -82,7 +84,8 @@ final class FakeClient implements ClientConnection {
     }
 
     void sendBytes(byte[] bytes) {
-        gateway.onBytesReceived(new UnsafeBuffer(bytes), 0, bytes.length);
+        UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+        meter.measureCall(() -> gateway.onBytesReceived(buffer, 0, bytes.length));
     }
 
     FakeClient logOn(String account, String secret) {
@@ -204,10 +207,12 @@ final class FakeClient implements ClientConnection {
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
         if (!closed) {
+            meter.pauseCounting();
             writeCount++;
             unreadBytes = reading ? 0 : unreadBytes + length;
             input.writeBytes(FakeVenue.copyBytes(buffer, offset, length));
             new FrameReader().read(buffer, offset, length, this::onFrame);
+            meter.resumeCounting();
         }
     }
 

@@ -39,6 +39,7 @@ final class FakeLeader extends InMemoryLeader {
     private final int shardId;
 
     private NodeContext node;
+    private LoopContext loop;
     private RaftGroup raftGroup;
     private FeedService service;
     private int term;
@@ -59,6 +60,7 @@ final class FakeLeader extends InMemoryLeader {
         }
         proposals.clear();
         node = venue.getNode(NodeId.of(site, term++ % 3 + 1));
+        loop = new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), venue, venue, executor, venue.random);
         SnapshotMetadata metadata = new SnapshotMetadata(1, term, SnapshotMetadata.EMPTY.configuration());
         raftGroup = new RaftGroup(node.getNodeId(), RaftSettings.DEFAULTS, null, venue.random, metadata);
         service = new FeedService(this);
@@ -73,7 +75,10 @@ final class FakeLeader extends InMemoryLeader {
                 .group(shardId)
                 .term(term)
                 .limit();
-        node.getTopology().getNodeIds(site).forEach(nodeId -> send(Address.ofGateway(nodeId, 0), buffer, 0, length));
+        node.getTopology()
+                .getNodeIds(site)
+                .forEach(
+                        nodeId -> venue.meter.measureCall(() -> send(Address.ofGateway(nodeId, 0), buffer, 0, length)));
     }
 
     FeedService getService() {
@@ -96,7 +101,7 @@ final class FakeLeader extends InMemoryLeader {
     void runStep() {
         commitProposals();
         executor.runPendingTasks();
-        service.poll(venue.getMonotonicNanos());
+        venue.meter.measureCall(() -> service.poll(venue.getMonotonicNanos()));
     }
 
     void shipEvents(FakeLeader receiver) {
@@ -116,7 +121,7 @@ final class FakeLeader extends InMemoryLeader {
                     new UnsafeBuffer(bytes.toByteArray()),
                     0,
                     bytes.size());
-            receiver.propose(commands.getBuffer(), 0, length);
+            receiver.proposals.add(FakeVenue.copyBytes(commands.getBuffer(), 0, length));
         }
     }
 
@@ -133,7 +138,7 @@ final class FakeLeader extends InMemoryLeader {
             ownEvents.add(bytes);
             runningHashes.add(runningHash);
         }
-        service.onEvent(origin, index, runningHash, event);
+        venue.meter.measureCall(() -> service.onEvent(origin, index, runningHash, event));
     }
 
     @Override
@@ -143,7 +148,7 @@ final class FakeLeader extends InMemoryLeader {
 
     @Override
     public void onRequestApplied() {
-        service.onRequestApplied();
+        venue.meter.measureCall(service::onRequestApplied);
     }
 
     @Override
@@ -168,7 +173,7 @@ final class FakeLeader extends InMemoryLeader {
 
     @Override
     public LoopContext getLoopContext() {
-        return new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), venue, venue, executor, venue.random);
+        return loop;
     }
 
     @Override
@@ -178,7 +183,9 @@ final class FakeLeader extends InMemoryLeader {
 
     @Override
     public void propose(DirectBuffer command, int offset, int length) {
+        venue.meter.pauseCounting();
         proposals.add(FakeVenue.copyBytes(command, offset, length));
+        venue.meter.resumeCounting();
     }
 
     @Override

@@ -41,6 +41,7 @@ final class FakeVenue implements TimeSource, Transport {
     static final int SITE_C = 2;
     static final String SECRET = "a-secret-that-is-long-enough";
 
+    final AllocationMeter meter = new AllocationMeter();
     final SplittableRandom random;
     /** The probability with which a message is lost, with which it is duplicated, and with which it is delayed. */
     double faultProbability;
@@ -108,7 +109,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     /** Opens a connection that has not logged on. */
     FakeClient openConnection(String nodeName) {
-        return new FakeClient(gatewaysByNodeId.get(NodeId.parseName(nodeName)));
+        return new FakeClient(meter, gatewaysByNodeId.get(NodeId.parseName(nodeName)));
     }
 
     /** Logs on and subscribes to reports from the present. */
@@ -133,7 +134,7 @@ final class FakeVenue implements TimeSource, Transport {
     void runMillis(int durationMillis) {
         for (int step = 0; step < durationMillis; step++) {
             nowMillis++;
-            gatewaysByNodeId.values().forEach(GatewayLoop::poll);
+            gatewaysByNodeId.values().forEach(gateway -> meter.measureCall(gateway::poll));
             deliverMessages();
             gatewayExecutor.runPendingTasks();
             leaders.forEach(FakeLeader::runStep);
@@ -153,7 +154,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     /** Lets requests reach their leaders, without applying them. */
     void forwardRequests() {
-        gatewaysByNodeId.values().forEach(GatewayLoop::poll);
+        gatewaysByNodeId.values().forEach(gateway -> meter.measureCall(gateway::poll));
         deliverMessages();
     }
 
@@ -169,12 +170,15 @@ final class FakeVenue implements TimeSource, Transport {
 
     @Override
     public boolean send(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        meter.pauseCounting();
         byte[] bytes = copyBytes(buffer, offset, length);
         boolean toGateway = Address.getRole(destination) == LoopRole.GATEWAY;
-        return messages.add(new Message(
+        messages.add(new Message(
                 source,
                 destination,
                 new UnsafeBuffer((toGateway ? gatewayInputFilter : leaderInputFilter).apply(bytes))));
+        meter.resumeCounting();
+        return true;
     }
 
     private void shipEvents(int shardId) {
@@ -203,11 +207,12 @@ final class FakeVenue implements TimeSource, Transport {
     private void deliverMessage(int source, int destination, DirectBuffer bytes) {
         int nodeId = Address.getNodeId(destination);
         if (Address.getRole(destination) == LoopRole.GATEWAY && gatewaysByNodeId.containsKey(nodeId)) {
-            gatewaysByNodeId.get(nodeId).onMessage(source, destination, bytes, 0, bytes.capacity());
+            GatewayLoop gateway = gatewaysByNodeId.get(nodeId);
+            meter.measureCall(() -> gateway.onMessage(source, destination, bytes, 0, bytes.capacity()));
         } else if (Address.getRole(destination) == LoopRole.SHARD) {
             FakeLeader leader = getLeader(Address.getSite(destination), Address.getIndex(destination));
             if (leader.getNodeContext().getNodeId() == nodeId) {
-                leader.getService().onMessage(source, bytes, 0, bytes.capacity());
+                meter.measureCall(() -> leader.getService().onMessage(source, bytes, 0, bytes.capacity()));
             }
         }
     }

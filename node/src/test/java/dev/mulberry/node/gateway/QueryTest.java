@@ -4,6 +4,7 @@ import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.protocol.AmendEncoder;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.DigestDecoder;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,29 @@ class QueryTest extends VenueFixture {
                             new QuotaDecoder(), quota -> quota.postings().count()))
                     .containsExactly(expectedCount);
         });
+    }
+
+    @Test
+    void listsEachPostingOnceAlthoughTheBookChangesBetweenQuotaPages() {
+        for (int requestId = 2; requestId <= 1200; requestId++) {
+            dealer.post(requestId, 0, 3);
+            venue.runMillis(1);
+        }
+        dealer.sendMessage(new QuotaQueryEncoder(), query -> query.queryId(1));
+        venue.forwardRequests();
+        dealer.sendMessage(
+                new AmendEncoder(),
+                amend -> amend.requestId(2000).targetRequestId(1).price(2 * FakeClient.PRICE));
+        venue.runMillis(20);
+        List<List<Long>> pages = dealer.mapMessages(new QuotaDecoder(), quota -> {
+            List<Long> requestIds = new ArrayList<>();
+            quota.postings().forEach(posting -> requestIds.add(posting.requestId()));
+            return requestIds;
+        });
+        assertThat(pages)
+                .hasSize(3)
+                .flatMap(page -> page)
+                .isEqualTo(LongStream.rangeClosed(1, 1200).boxed().toList());
     }
 
     @Test

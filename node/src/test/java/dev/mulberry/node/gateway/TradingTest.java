@@ -71,6 +71,18 @@ class TradingTest extends VenueFixture {
     }
 
     @Test
+    void allocatesNothingPerOrderInSteadyState() {
+        buyUnits(trader, 1, 5000);
+        long warmBytes = venue.meter.getAllocatedBytes();
+        int orderCount = 20_000;
+        buyUnits(trader, 5001, orderCount);
+        assertThat(trader.reports).hasSize(25_000);
+        assertThat((venue.meter.getAllocatedBytes() - warmBytes) / orderCount)
+                .as("bytes per order")
+                .isZero();
+    }
+
+    @Test
     void runsARequestThatIsPipelinedBehindTheLogon() {
         FakeClient client = venue.openConnection("b1").logOn("trader-2", SECRET).subscribe(0, false);
         client.buy(1, 0, 5);
