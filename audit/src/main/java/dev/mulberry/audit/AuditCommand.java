@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +42,16 @@ public final class AuditCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
     private static final int CHECK_THREAD_COUNT = 6;
 
-    /** The sites in the order of their ids. */
     private enum Site {
-        A,
-        B,
-        C
+        A(0),
+        B(1),
+        C(2);
+
+        private final int id;
+
+        Site(int id) {
+            this.id = id;
+        }
     }
 
     @Option(names = "--rate", description = "Traders' requests per second. Dealers add 4%%.")
@@ -70,7 +76,7 @@ public final class AuditCommand implements Callable<Integer> {
             description = "The cluster file of a running, otherwise idle test cluster. The caller applies the faults.")
     private @Nullable Path clusterFile;
 
-    @Option(names = "--directory", description = "Receives a subdirectory with the local cluster's data and logs.")
+    @Option(names = "--directory", description = "Parent of the local cluster's directory, which a failed run keeps.")
     private Path parentDirectory = Path.of(".mulberry", "audit");
 
     @Option(names = "--base-port", description = "The local cluster's first port, or 0 for free ports.")
@@ -107,6 +113,14 @@ public final class AuditCommand implements Callable<Integer> {
 
     private boolean auditLocalCluster() throws IOException, InterruptedException, ExecutionException {
         Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
+        boolean passed = auditLocalCluster(directory);
+        if (passed) {
+            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
+        }
+        return passed;
+    }
+
+    private boolean auditLocalCluster(Path directory) throws IOException, InterruptedException, ExecutionException {
         LocalClusterOptions.Builder options =
                 LocalClusterOptions.builder(directory).basePort(basePort);
         nodeSettings.forEach(options::nodeSetting);
@@ -118,9 +132,9 @@ public final class AuditCommand implements Callable<Integer> {
                 FaultInjector faults = new FaultInjector(cluster);
                 faults.injectFaults(seed, Duration.ofSeconds(lostSite == null ? durationSeconds : durationSeconds / 2));
                 if (lostSite != null) {
-                    faults.destroySite(lostSite.ordinal());
+                    faults.destroySite(lostSite.id);
                     recorder.getOperatorSession(listLiveSites().getFirst())
-                            .runOperatorCommand("site.retire", Protocol.formatSite(lostSite.ordinal()))
+                            .runOperatorCommand("site.retire", Protocol.formatSite(lostSite.id))
                             .join();
                 }
                 boolean passed = checkRecord(recorder, loadEnd, faults.getIsolations());
@@ -165,7 +179,7 @@ public final class AuditCommand implements Callable<Integer> {
     private List<Integer> listLiveSites() {
         return Arrays.stream(Site.values())
                 .filter(site -> site != lostSite)
-                .map(Site::ordinal)
+                .map(site -> site.id)
                 .toList();
     }
 }

@@ -2,7 +2,6 @@ package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
-import dev.mulberry.client.model.Post;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +32,7 @@ public final class Findings {
         Map<Long, RequestTrace> tracesById = RequestTrace.collectTraces(shard);
         new HistoryCheck(shard, this).checkHistory(tracesById);
         new RequestCheck(shard, this).checkRequests(tracesById.values());
-        for (RequestTrace trace : tracesById.values()) {
-            if (trace.getRequest() instanceof Post) {
-                new PostingCheck(shard, this, trace).checkPosting(tracesById);
-            }
-        }
+        PostingCheck.checkPostings(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
             new ConfirmationCheck(shard, this, tracesById).checkConfirmations(session);

@@ -8,7 +8,9 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** Replays the reports of one posting in timestamp order, which extends causal order. */
 final class PostingCheck {
@@ -28,13 +30,35 @@ final class PostingCheck {
     /** What the dealer added by posts and amends that were lost with their site. Only void fills can have used it. */
     private long voidIssuedQuantity;
 
-    PostingCheck(ShardRecord shard, Findings findings, RequestTrace posting) {
+    private PostingCheck(ShardRecord shard, Findings findings, RequestTrace posting) {
         this.shard = shard;
         this.findings = findings;
         this.posting = posting;
     }
 
-    void checkPosting(Map<Long, RequestTrace> tracesById) {
+    static void checkPostings(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById) {
+        Map<Long, PostingCheck> checksById = new HashMap<>();
+        tracesById.forEach((requestId, trace) -> {
+            if (trace.getRequest() instanceof Post) {
+                checksById.put(requestId, new PostingCheck(shard, findings, trace));
+            }
+        });
+        // A lost site may have executed a request, and sold from it, without the dealer receiving the answer.
+        for (RequestTrace trace : tracesById.values()) {
+            if (shard.wasRetired(trace.getFirstCopy().site())
+                    && trace.getAnswers().isEmpty()) {
+                if (trace.getRequest() instanceof Post post) {
+                    Objects.requireNonNull(checksById.get(post.requestId())).voidIssuedQuantity += post.quantity();
+                } else if (trace.getRequest() instanceof Amend amend) {
+                    Objects.requireNonNull(checksById.get(amend.targetRequestId())).voidIssuedQuantity +=
+                            amend.quantity();
+                }
+            }
+        }
+        checksById.values().forEach(check -> check.checkPosting(tracesById));
+    }
+
+    private void checkPosting(Map<Long, RequestTrace> tracesById) {
         for (Received received : posting.reports()) {
             Report report = received.report();
             if (shard.isVoid(report.eventId())) {
