@@ -21,7 +21,7 @@ import dev.mulberry.engine.state.Treaps;
  * only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site then forwards
  * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
  */
-public final class Donor {
+final class Donor {
     private static final int MAX_EXAMINED_ROWS = 32;
 
     private static final RowLayout CLAIM_LAYOUT = new RowLayout();
@@ -47,7 +47,7 @@ public final class Donor {
     private final int localSite;
     private final Order order = new Order();
 
-    public Donor(ShardState state, WaitingOrders orders, Policies policies, Gatherer gatherer, QuotaMover mover) {
+    Donor(ShardState state, WaitingOrders orders, Policies policies, Gatherer gatherer, QuotaMover mover) {
         this.state = state;
         this.policies = policies;
         deferredGrants = new DeferredGrants(state.store());
@@ -61,7 +61,7 @@ public final class Donor {
     }
 
     /** Answers an imported QUOTA_REQUESTED event.  */
-    public void serveRequest(int requester, Event request) {
+    void serveRequest(int requester, Event request) {
         grant.book = state.books().find(request.getInstrumentId(), request.getSide());
         if (grant.book == NO_ROW) {
             return;
@@ -94,7 +94,7 @@ public final class Donor {
     }
 
     /** Passes quota that has just arrived to the book's claim, if the claim cannot be met without it. */
-    public void forwardToClaim(int book) {
+    void forwardToClaim(int book) {
         if (lastClaimExpiryNanos.get() <= state.clock().getShardTimeNanos() || !hasClaim(book)) {
             return;
         }

@@ -17,7 +17,7 @@ import dev.mulberry.engine.state.Treaps;
 import java.util.Arrays;
 
 /** The requesting side of gathering: whether an order is worth waiting for, and how much to ask of each site. */
-public final class Gatherer {
+final class Gatherer {
     private final ShardState state;
     private final Postings postings;
     private final Treaps trees;
@@ -32,7 +32,7 @@ public final class Gatherer {
 
     private final long[] supply = new long[MAX_SITE_COUNT];
 
-    public Gatherer(ShardState state, EventLog log, Policies policies, QuotaMover mover) {
+    Gatherer(ShardState state, EventLog log, Policies policies, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
@@ -44,7 +44,7 @@ public final class Gatherer {
     }
 
     /** Returns whether the order could trade if every site's quota were here. It discards the last plan. */
-    public boolean isFillableVenueWide(Order order) {
+    boolean isFillableVenueWide(Order order) {
         if (state.books().hasMinimums(order.getBook())) {
             return planByPosting(order, Sites.ALL);
         }
@@ -60,7 +60,7 @@ public final class Gatherer {
      *
      * @param quantityAhead what earlier orders at this site will take first
      */
-    public boolean planRequest(Order order, long quantityAhead) {
+    boolean planRequest(Order order, long quantityAhead) {
         long tradable = trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank());
         int sites = measureSupply(order, tradable);
         long obtainable = tradable + supply[0] + supply[1] + supply[2] - quantityAhead;
@@ -79,7 +79,7 @@ public final class Gatherer {
     }
 
     /** Carries out the last plan. */
-    public void sendRequest(Order order, long priorityTimestamp) {
+    void sendRequest(Order order, long priorityTimestamp) {
         int book = order.getBook();
         mover.moveBestQuota(book, order.getLimitRank(), order.getRemaining(), localSite, plan[localSite]);
         plan[localSite] = 0;
