@@ -76,21 +76,36 @@ public final class ClockMonitor {
         if (reference != null) {
             reference = reference.advanceTo(nowNanos);
         }
-        boolean isMeasured =
-                ntpSamples.getServerCount() > 0 ? adoptNtpMedian(nowNanos) : adoptSiteMedian(nodeIdsBySite, nowNanos);
+        List<Integer> siteNodeIds = nodeIdsBySite.stream()
+                .filter(nodeIds -> nodeIds.contains(localNodeId))
+                .findFirst()
+                .orElse(List.of(localNodeId));
+        boolean isMeasured = ntpSamples.getServerCount() > 0
+                ? adoptNtpMedian(siteNodeIds, nowNanos)
+                : adoptSiteMedian(nodeIdsBySite, nowNanos);
         if (!isMeasured) {
-            List<Integer> siteNodeIds = nodeIdsBySite.stream()
-                    .filter(nodeIds -> nodeIds.contains(localNodeId))
-                    .findFirst()
-                    .orElse(List.of(localNodeId));
             adoptReference(findHoldover(siteNodeIds, nowNanos), ReferenceSource.HOLDOVER);
         }
     }
 
-    private boolean adoptNtpMedian(long nowNanos) {
-        List<TimeEstimate> samples = ntpSamples.getFreshSamples(nowNanos);
-        return adoptReference(
-                REFERENCE_MEDIAN.findMedian(samples, ntpSamples.getServerCount(), reference), ReferenceSource.NTP);
+    /**
+     * A slew or a suspension between two NTP polls moves the estimate unnoticed, so any distance from the site's median counts
+     * as uncertainty. Adopting that median instead would keep the site from ever following its servers.
+     */
+    private boolean adoptNtpMedian(List<Integer> siteNodeIds, long nowNanos) {
+        TimeEstimate measured = REFERENCE_MEDIAN.findMedian(
+                ntpSamples.getFreshSamples(nowNanos), ntpSamples.getServerCount(), reference);
+        if (measured == null) {
+            return false;
+        }
+        reference = measured;
+        TimeEstimate siteMedian = REFERENCE_MEDIAN.findMedian(
+                getFreshSamples(referencesByNode, siteNodeIds, nowNanos), siteNodeIds.size(), measured);
+        long distanceNanos = siteMedian == null ? 0 : Math.abs(measured.timeNanos() - siteMedian.timeNanos());
+        guard.publishReference(
+                new TimeEstimate(nowNanos, measured.timeNanos(), measured.uncertaintyNanos() + distanceNanos),
+                ReferenceSource.NTP);
+        return true;
     }
 
     private boolean adoptSiteMedian(List<List<Integer>> nodeIdsBySite, long nowNanos) {

@@ -34,6 +34,7 @@ final class ClockCluster {
         private NtpSamples ntpSamples;
         private ClockMonitor monitor;
         ClockGuard guard;
+        boolean isNtpReachable = true;
 
         private Node(String name, long offsetMillis) {
             this.name = name;
@@ -75,7 +76,7 @@ final class ClockCluster {
 
         private void runProbeRound() {
             scheduleTask(PROBE_INTERVAL_NANOS, this::runProbeRound);
-            for (int index = 0; index < ntpOffsetsMillis.length; index++) {
+            for (int index = 0; isNtpReachable && index < ntpOffsetsMillis.length; index++) {
                 long serverNanos = trueNanos + ntpOffsetsMillis[index] * MILLISECOND_NANOS;
                 ntpSamples.recordSample(index, new TimeEstimate(getMonotonicNanos(), serverNanos, MILLISECOND_NANOS));
             }

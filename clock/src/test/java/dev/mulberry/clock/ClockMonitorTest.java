@@ -176,6 +176,21 @@ class ClockMonitorTest {
     }
 
     @Test
+    void fastSlewBetweenNtpPollsIsDetectedAgainstTheSite() {
+        cluster = new ClockCluster(EXACT);
+        cluster.restartWithNtpServers(0);
+        cluster.advanceTime(ofSeconds(2));
+        cluster.getNode("a1").isNtpReachable = false;
+
+        for (int step = 0; step < 75; step++) {
+            cluster.getNode("a1").slewClocks(8);
+            cluster.advanceTime(Duration.ofMillis(100));
+        }
+
+        assertFailingThroughout(ofSeconds(5), "a1");
+    }
+
+    @Test
     void importLimitFollowsReferenceTimeAndNotTheWallClock() {
         startCluster(SPREAD, SPREAD, SPREAD);
         cluster.getNode("a2").setOffsetMillis(2_000);
