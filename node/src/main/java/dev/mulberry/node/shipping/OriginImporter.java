@@ -107,7 +107,7 @@ final class OriginImporter {
         boolean isBacklog = LogProgress.isBacklog(
                 timestamp, subscription.getSourceProgress().committedTimestamp());
         long unappliedCount = index - shard.getEngine().getLastIndex(origin);
-        if (timestamp > maxTimestamp || unappliedCount > MAX_UNAPPLIED_EVENTS || !checkDependencies(batch, isBacklog)) {
+        if (timestamp > maxTimestamp || unappliedCount > MAX_UNAPPLIED_EVENTS || !checkDependencies(batch)) {
             return false;
         }
         if (isBacklog && index <= requiredIndex) {
@@ -124,25 +124,25 @@ final class OriginImporter {
     }
 
     /** A malformed event passes here, because the engine rejects it. */
-    private boolean checkDependencies(ReceivedBatch batch, boolean isBacklog) {
+    private boolean checkDependencies(ReceivedBatch batch) {
         if (EventCodec.readType(batch.getEvents(), batch.getPosition()) != EventType.IMPORTED
                 || !EventCodec.decode(batch.getEvents(), batch.getPosition(), batch.getSizeBytes(), importedEvent)) {
             return true;
         }
-        return checkDependency(0, importedEvent.get(EventField.INDEX_A), isBacklog)
-                && checkDependency(1, importedEvent.get(EventField.INDEX_B), isBacklog)
-                && checkDependency(2, importedEvent.get(EventField.INDEX_C), isBacklog);
+        return checkDependency(0, importedEvent.get(EventField.INDEX_A))
+                && checkDependency(1, importedEvent.get(EventField.INDEX_B))
+                && checkDependency(2, importedEvent.get(EventField.INDEX_C));
     }
 
-    /** A confirmation waits behind a recent event, so what such an event depends on is exempted from pacing. */
-    private boolean checkDependency(int otherOrigin, long index, boolean isBacklog) {
+    /** A reachable site is waiting for confirmations, so what its events depend on is exempted from pacing. */
+    private boolean checkDependency(int otherOrigin, long index) {
         OriginImporter other = importersByOrigin[otherOrigin];
         if (otherOrigin == origin
                 || index <= other.proposedIndex
                 || index <= shard.getEngine().getLastIndex(otherOrigin)) {
             return true;
         }
-        if (!isBacklog) {
+        if (shard.getEngine().isReachable(origin)) {
             other.requiredIndex = index;
         }
         return false;

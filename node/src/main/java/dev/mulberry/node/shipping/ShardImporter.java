@@ -93,7 +93,7 @@ final class ShardImporter {
             if (SiteMembership.isJoining(engine, localSite)) {
                 // A replacement site has no orders to leave room for.
                 pacer.setSpeed(Float.POSITIVE_INFINITY);
-            } else if (!thirdSite.isConnected(engine, nowNanos) || thirdSite.isBehind(engine, localSite)) {
+            } else if (!thirdSite.isConnected(engine, nowNanos) || !engine.isReachable(thirdSite.getSite())) {
                 pacer.setSpeed(catchUp.getSpeed());
             } else if (view.connected()) {
                 pacer.followSite(

@@ -99,10 +99,10 @@ final class Subscription {
             progressNanos = nowNanos;
         }
         SiteLink bestSource = chooseSource(hasProgressed, nowNanos);
-        if (bestSource.getSite() != source.getSite()
-                || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
+        boolean isNewSource = bestSource.getSite() != source.getSite();
+        if (isNewSource || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
             source = bestSource;
-            backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+            backoffShift = isNewSource ? 0 : Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
             restartStream(nowNanos);
         }
     }

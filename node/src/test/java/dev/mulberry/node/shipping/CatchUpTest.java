@@ -6,6 +6,7 @@ import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.runtime.Address;
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,5 +101,28 @@ class CatchUpTest {
         sites.cancelOffer(B, offerId);
 
         assertThat(sites.waitUntil(() -> !sites.isFillable(C, offerId))).isLessThan(40);
+    }
+
+    @Test
+    void siteDoesNotImportTheBacklogFarAheadOfTheSiteThatConfirmsItsFills() {
+        sites.network.cutBulkConnectionTo(B);
+        sites.network.healLinks();
+        sites.advanceMillis(4_000);
+
+        assertThat(Duration.ofNanos(sites.getEngine(A).getLastTimestamp(C)
+                        - sites.getEngine(B).getLastTimestamp(C)))
+                .isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void siteThatFellBehindClosesTheGapSoThatConfirmationsAreNotDelayed() {
+        sites.network.cutBulkConnectionTo(B);
+        sites.network.healLinks();
+        sites.runLoad(500, ORDERS_PER_MILLISECOND);
+        sites.network.restoreBulkConnections();
+        sites.runLoad(2_000, ORDERS_PER_MILLISECOND);
+
+        assertThat(sites.measureConfirmation(A)).isLessThan(90);
+        assertThat(sites.getEngine(A).isReachable(C)).isFalse();
     }
 }

@@ -25,6 +25,7 @@ final class FakeNetwork implements Transport {
     private final RandomGenerator random;
     private Consumer<Message> observer = _ -> {};
     private double faultProbability;
+    private int siteWithoutBulkConnection = -1;
     private long messageCount;
 
     FakeNetwork(TimeSource timeSource, RandomGenerator random) {
@@ -35,7 +36,9 @@ final class FakeNetwork implements Transport {
     @Override
     public boolean send(int source, int destination, DirectBuffer buffer, int offset, int length) {
         assertThat(length).isLessThanOrEqualTo(MAX_MESSAGE_BYTES);
-        if (isCut[Address.getSite(source)][Address.getSite(destination)] || drawFault()) {
+        if (isCut[Address.getSite(source)][Address.getSite(destination)]
+                || (Address.isBulk(destination) && Address.getSite(destination) == siteWithoutBulkConnection)
+                || drawFault()) {
             return true;
         }
         byte[] bytes = new byte[length];
@@ -66,6 +69,14 @@ final class FakeNetwork implements Transport {
 
     void cutDirection(int fromSite, int toSite) {
         isCut[fromSite][toSite] = true;
+    }
+
+    void cutBulkConnectionTo(int site) {
+        siteWithoutBulkConnection = site;
+    }
+
+    void restoreBulkConnections() {
+        siteWithoutBulkConnection = -1;
     }
 
     void cutLink(int firstSite, int secondSite) {
