@@ -6,6 +6,7 @@ import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,22 @@ class PolicyTest extends ThreeSiteFixture {
 
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.ORDER_EXPIRED);
         assertThat(a.findLastAnswer(2).getReason()).isEqualTo(Reason.NO_LOCAL_QUOTA);
+    }
+
+    @Test
+    void restingOrderGathersQuotaThatTheForecastExpectedItsHolderToSell() {
+        selectPolicy(PolicyKind.FORECAST, 0);
+        buySteadily(b, 200);
+        b.setReachable(a.site, false);
+        b.setReachable(c.site, false);
+        b.offer(1, PRICE + 1, 50, 0);
+        b.setReachable(a.site, true);
+        buySteadily(b, 20);
+
+        a.commit(a.commands.writeOrder(TRADER, 2, INSTRUMENT, Side.BUY, TimeInForce.DAY, PRICE + 1, 50, 0, 0));
+        buySteadily(b, 200);
+
+        assertThat(a.sumFills(2)).isEqualTo(50);
     }
 
     @Test

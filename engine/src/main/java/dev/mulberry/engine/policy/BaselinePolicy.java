@@ -10,8 +10,8 @@ enum BaselinePolicy implements QuotaPolicy {
     /** Never asks a peer. */
     STATIC {
         @Override
-        public long estimateObtainable(int book, int site, long holding) {
-            return 0;
+        public boolean allowsGathering() {
+            return false;
         }
     },
     /** One request and one transfer per short order. */

@@ -57,14 +57,14 @@ final class ForecastPolicy implements QuotaPolicy {
     }
 
     @Override
-    public long estimateObtainable(int book, int site, long holding) {
-        if (!isEnabled(ForecastFeature.GATHERING)) {
-            return 0;
-        }
+    public boolean allowsGathering() {
+        return isEnabled(ForecastFeature.GATHERING);
+    }
+
+    @Override
+    public long estimateSales(int book, int site) {
         long horizonNanos = (long) (DISCOUNT_ROUND_TRIPS * state.contacts().getRoundTripNanos(site));
-        return isEnabled(ForecastFeature.DISCOUNT)
-                ? holding - forecast.forecastQuantity(book, site, horizonNanos)
-                : holding;
+        return isEnabled(ForecastFeature.DISCOUNT) ? forecast.forecastQuantity(book, site, horizonNanos) : 0;
     }
 
     @Override

@@ -59,10 +59,11 @@ final class Gatherer {
      * Plans a request, and returns whether it should bring enough quota for the order to trade.
      *
      * @param quantityAhead what earlier orders at this site will take first
+     * @param discounted whether to leave out what the peers are expected to sell meanwhile
      */
-    boolean planRequest(Order order, long quantityAhead) {
+    boolean planRequest(Order order, long quantityAhead, boolean discounted) {
         long tradable = trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank());
-        int sites = measureSupply(order, tradable);
+        int sites = measureSupply(order, tradable, discounted);
         long obtainable = tradable + supply[0] + supply[1] + supply[2] - quantityAhead;
         if (sites == Sites.EMPTY_SET || obtainable < order.getRequiredQuantity()) {
             return false;
@@ -100,7 +101,8 @@ final class Gatherer {
     }
 
     /** Sets {@link #supply} to what each site could add within the order's limit, and returns the sites with any. */
-    private int measureSupply(Order order, long tradable) {
+    private int measureSupply(Order order, long tradable, boolean discounted) {
+        QuotaPolicy policy = policies.getCurrent();
         int availableSites = state.contacts().getAvailableSites();
         int supplyingSites = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -110,8 +112,8 @@ final class Gatherer {
             if (site == localSite) {
                 supply[site] = holding > tradable && mover.isReserveUsable() ? holding - tradable : 0;
             } else {
-                supply[site] = Math.clamp(
-                        policies.getCurrent().estimateObtainable(order.getBook(), site, holding), 0, holding);
+                long sales = discounted ? policy.estimateSales(order.getBook(), site) : 0;
+                supply[site] = policy.allowsGathering() ? Math.clamp(holding - sales, 0, holding) : 0;
             }
             supplyingSites |= supply[site] > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
         }

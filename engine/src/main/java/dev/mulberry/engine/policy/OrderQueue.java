@@ -21,6 +21,7 @@ import dev.mulberry.protocol.Side;
  *
  * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if
  * quota is still obtainable, because a donor that withheld it does not say so. Otherwise a queued order expires.
+ * A resting order keeps a timer for as long as any site has quota that it could fill.
  */
 public final class OrderQueue {
     /** The most waiting orders that one step fills, and the most that it passes over. */
@@ -28,6 +29,9 @@ public final class OrderQueue {
 
     /** Allows for the commits and batching at both sites, and for three attempts within the default quota wait. */
     private static final long RETRY_MARGIN_NANOS = 12 * ShardClock.NANOS_PER_MILLI;
+
+    /** Resting orders poll on a common grid, so that they share entries. */
+    private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
 
     private final ShardState state;
     private final Postings postings;
@@ -66,8 +70,10 @@ public final class OrderQueue {
         }
         if (order.isDay()) {
             log.append(order.beginEvent(log, EventType.ORDER_RESTING));
-            gatherIfObtainable(orders.add(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER), order);
-        } else if (quotaWaitMillis > 0 && gatherer.planRequest(order, orders.getQueuedQuantity(order.getBook()))) {
+            int row = orders.add(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
+            gatherForRestingOrder(row, order, 0, /* discounted= */ true);
+        } else if (quotaWaitMillis > 0
+                && gatherer.planRequest(order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
             log.append(order.beginEvent(log, EventType.ORDER_QUEUED));
             long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
             sendRequest(orders.add(order, state.clock().getLastTimestamp(), expiryNanos), order);
@@ -172,8 +178,8 @@ public final class OrderQueue {
         int row = orders.findBest(book);
         for (int count = 0; count < MAX_ORDERS_PER_STEP && crossesBest(row, book, Postings.WEIGHT_OFFERED); count++) {
             orders.load(row, waitingOrder);
-            if (!orders.hasTimer(row) && gatherer.planRequest(waitingOrder, quantityAhead)) {
-                sendRequest(row, waitingOrder);
+            if (!orders.hasTimer(row)) {
+                gatherForRestingOrder(row, waitingOrder, quantityAhead, /* discounted= */ true);
             }
             quantityAhead += orders.hasTimer(row) ? waitingOrder.getRemaining() : 0;
             row = orders.findNextInBook(row);
@@ -190,8 +196,9 @@ public final class OrderQueue {
         Order order = orders.load(row, waitingOrder);
         orders.setTimer(row, WaitingOrders.NEVER);
         if (order.isDay()) {
-            gatherIfObtainable(row, order);
-        } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row) || !gatherIfObtainable(row, order)) {
+            gatherForRestingOrder(row, order, 0, /* discounted= */ false);
+        } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row)
+                || !gatherIfObtainable(row, order, 0, /* discounted= */ true)) {
             orders.remove(row);
             logExpiry(order);
             if (orders.hasRestingOrders(order.getBook())) {
@@ -200,8 +207,16 @@ public final class OrderQueue {
         }
     }
 
-    private boolean gatherIfObtainable(int row, Order order) {
-        boolean obtainable = !state.controls().isHalted(order.getInstrumentId()) && gatherer.planRequest(order, 0);
+    /** Whatever keeps a resting order from quota that exists can end without any change to its book, so it polls. */
+    private void gatherForRestingOrder(int row, Order order, long quantityAhead, boolean discounted) {
+        if (!gatherIfObtainable(row, order, quantityAhead, discounted) && gatherer.isFillableVenueWide(order)) {
+            orders.setTimer(row, (state.clock().getShardTimeNanos() / POLL_INTERVAL_NANOS + 1) * POLL_INTERVAL_NANOS);
+        }
+    }
+
+    private boolean gatherIfObtainable(int row, Order order, long quantityAhead, boolean discounted) {
+        boolean obtainable = !state.controls().isHalted(order.getInstrumentId())
+                && gatherer.planRequest(order, quantityAhead, discounted);
         if (obtainable) {
             sendRequest(row, order);
         }

@@ -7,9 +7,14 @@ interface QuotaPolicy {
         return 1;
     }
 
-    /** Returns how much of {@code holding}, which a peer has within an order's limit, is worth waiting for. */
-    default long estimateObtainable(int book, int site, long holding) {
-        return holding;
+    /** Returns whether a short order may ask the peers for quota. */
+    default boolean allowsGathering() {
+        return true;
+    }
+
+    /** Returns how much of a book a peer is expected to sell before a request reaches it. */
+    default long estimateSales(int book, int site) {
+        return 0;
     }
 
     /** Returns how much to request beyond an order's shortfall. */
