@@ -10,7 +10,7 @@ instrument and makes a quarter of all fills wait for a round trip.
 
 `RebalancingBenchmark` runs the production engines on the benchmark's own workloads in virtual time, which takes seconds
 per variant and has no noise. We tuned on seed 100 for 12 s. Tables are seed 1 for 20 s at 150,000 orders/s, with no
-reserve. [The manual](../docs/rebalancing.md) compares the four policies and gives the current results.
+reserve.
 
 ## Each ingredient
 
@@ -18,6 +18,8 @@ Cells are `open` / `scarce`. Transfers are per 1,000 orders.
 
 | Variant | Local fills % | Refused % | FOK % | Transfers | Hot transfers |
 |---|---|---|---|---|---|
+| Static thirds | 100 / 100 | 2.51 / 6.42 | 88.4 / 76.2 | 0 / 0 | 0 / 0 |
+| Batched every 100 ms | 98.6 / 75.3 | 0.06 / 0.12 | 99.6 / 99.2 | 11.6 / 18.0 | 0.34 / 2.64 |
 | Naive | 98.5 / 73.5 | 0.05 / 0.11 | 99.7 / 99.1 | 15.3 / 117.6 | 18.5 / 307 |
 | Naive with the forecast split | 99.1 / 73.4 | 0.05 / 0.10 | 99.8 / 95.8 | 9.7 / 37.1 | 0.00 / 38.4 |
 | Naive with pushes | 99.3 / 73.9 | 0.05 / 0.10 | 99.7 / 99.0 | 26.6 / 87.1 | 53.0 / 204 |
