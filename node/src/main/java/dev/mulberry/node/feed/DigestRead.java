@@ -18,19 +18,24 @@ final class DigestRead {
     private final MergedHistory history;
     private final QueryStep step;
     private final long queryId;
-    private final long frontier;
-    private final long throughTimestamp;
+    private long throughTimestamp;
     private long digest = RunningHash.INITIAL;
 
     DigestRead(MergedHistory history, QueryStep step, DigestQueryDecoder query) {
         this.history = history;
         this.step = step;
         queryId = query.queryId();
-        frontier = step.shard().getEngine().getFrontier();
-        throughTimestamp = query.throughTimestamp() == 0 ? frontier : query.throughTimestamp();
+        throughTimestamp = query.throughTimestamp();
     }
 
     void start() {
+        history.getStableFrontier().findFrontier(this::findCut, failure -> step.sendReadFailure(queryId, failure));
+    }
+
+    private void findCut(long frontier) {
+        if (throughTimestamp == 0) {
+            throughTimestamp = frontier;
+        }
         if (throughTimestamp > frontier) {
             step.sendRejection(
                     queryId,

@@ -16,8 +16,8 @@ final class HistoryPageRead {
     private final int instrumentId;
     private final int maxEventCount;
     private final Cursor after;
-    private final long frontier;
-    private final long maxTimestamp;
+    private final boolean stable;
+    private long frontier;
 
     HistoryPageRead(MergedHistory history, QueryStep step, HistoryQueryDecoder query) {
         this.history = history;
@@ -26,11 +26,20 @@ final class HistoryPageRead {
         instrumentId = query.instrumentId();
         maxEventCount = Math.max(1, query.maxEventCount());
         after = Cursor.of(query::after);
-        frontier = step.shard().getEngine().getFrontier();
-        maxTimestamp = query.view() == HistoryView.STABLE ? frontier : Long.MAX_VALUE;
+        stable = query.view() == HistoryView.STABLE;
     }
 
     void start() {
+        history.getStableFrontier()
+                .findFrontier(
+                        found -> {
+                            frontier = found;
+                            findStart();
+                        },
+                        failure -> step.sendReadFailure(queryId, failure));
+    }
+
+    private void findStart() {
         if (after.countEvents() == 0 && history.getStart().countEvents() > 0) {
             // Retention may advance during the search, which then has to be repeated.
             Cursor retainedStart = history.getStart();
@@ -38,7 +47,7 @@ final class HistoryPageRead {
                 if (retainedStart.covers(history.getStart())) {
                     readPage(cut);
                 } else {
-                    start();
+                    findStart();
                 }
             };
             new CutSearch(history, cutHandler, failure -> step.sendReadFailure(queryId, failure)).findCompleteSuffix();
@@ -50,7 +59,7 @@ final class HistoryPageRead {
     private void readPage(Cursor start) {
         HistoryQuery filter =
                 history.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
-        history.readPage(start, filter, maxTimestamp, page -> {
+        history.readPage(start, filter, stable ? frontier : Long.MAX_VALUE, page -> {
             if (page.failure() == Reason.NONE) {
                 sendPage(page.truncate(maxEventCount));
             } else {

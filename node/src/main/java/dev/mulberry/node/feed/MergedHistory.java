@@ -24,6 +24,7 @@ final class MergedHistory {
     private static final int ORIGIN_PAGE_BYTES = 64 * 1024;
 
     private final Shard shard;
+    private final StableFrontier stableFrontier;
     private final int originCount;
     private final int originPageBytes;
     private final int maxSynchronousEventCount;
@@ -31,6 +32,7 @@ final class MergedHistory {
 
     MergedHistory(Shard shard) {
         this.shard = shard;
+        stableFrontier = new StableFrontier(shard, this);
         originCount = shard.getNodeContext().getTopology().getSiteCount();
         originPageBytes = shard.getNodeContext().getSettings().scaleSize(ORIGIN_PAGE_BYTES, 1024);
         maxSynchronousEventCount = shard.getNodeContext().getSettings().scaleSize(MAX_SYNCHRONOUS_EVENT_COUNT, 64);
@@ -38,6 +40,10 @@ final class MergedHistory {
 
     int getOriginCount() {
         return originCount;
+    }
+
+    StableFrontier getStableFrontier() {
+        return stableFrontier;
     }
 
     OriginLog getLog(int origin) {

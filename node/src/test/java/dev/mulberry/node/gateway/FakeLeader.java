@@ -29,6 +29,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class FakeLeader extends InMemoryLeader {
     boolean committing = true;
     boolean stamping = true;
+    boolean shipping = true;
     int maxCommandsPerStep = Integer.MAX_VALUE;
 
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -107,7 +108,7 @@ final class FakeLeader extends InMemoryLeader {
     void shipEvents(FakeLeader receiver) {
         int importedCount = (int) receiver.engine.getLastIndex(site);
         int endCount = Math.min(ownEvents.size(), importedCount + 500);
-        if (endCount > importedCount && receiver.committing) {
+        if (shipping && endCount > importedCount && receiver.committing) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             ownEvents.subList(importedCount, endCount).forEach(bytes::writeBytes);
             CommandWriter commands = new CommandWriter();

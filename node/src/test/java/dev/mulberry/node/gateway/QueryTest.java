@@ -82,6 +82,20 @@ class QueryTest extends VenueFixture {
     }
 
     @Test
+    void keepsAFillThatCanBeLostWithItsSiteOutOfTheStableHistory() {
+        venue.getLeader(FakeVenue.SITE_C, 0).shipping = false;
+        FakeClient isolated = venue.connect("c1", "trader-3");
+        buyUnits(isolated, 1, 1);
+        buyUnits(trader, 1, 1);
+        buyUnits(venue.connect("b1", "trader-2"), 1, 1);
+        assertThat(readHistory(isolated, HistoryView.STABLE, 100)).isEmpty();
+
+        venue.getLeader(FakeVenue.SITE_C, 0).shipping = true;
+        venue.runMillis(30);
+        assertThat(readHistory(isolated, HistoryView.STABLE, 100)).hasSize(1);
+    }
+
+    @Test
     void stallsTheStableHistoryButNotTheLiveOneDuringAPartition() {
         venue.shipping = false;
         buyUnits(trader, 1, 5);
