@@ -12,6 +12,8 @@ import dev.mulberry.protocol.RequestStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * One step of the search for a request's reports in history. It serves a status query, and it repeats the answer to a
@@ -23,6 +25,9 @@ final class RequestStatusRead {
 
     /** Most answers are one or two adjacent events, so the first step reads no further than that. */
     private static final int MAX_ADJACENT_BYTES = 1024;
+
+    private static final Set<EventType> ORDER_ANSWER_TYPES =
+            EnumSet.of(EventType.FILL, EventType.ORDER_QUEUED, EventType.ORDER_RESTING, EventType.ORDER_EXPIRED);
 
     private final FrameWriter reports = new FrameWriter();
     private final Event event = new Event();
@@ -62,15 +67,16 @@ final class RequestStatusRead {
         });
     }
 
-    /** A request that a cancel overtook is posted or rejected. Its status includes that earlier cancel. */
+    /**
+     * An answer starts at its first event. A status may start earlier: a cancel can precede its target, and can have a copy at
+     * another site. Only an order that ran shows that nothing precedes it in the local log.
+     */
     private void searchFrom(LoggedEvent first) {
-        EventType type = first.decodeInto(event).getType();
-        if (!duplicate && (type == EventType.POSTED || type == EventType.REJECTED)) {
-            searchHistory(step.continuation(), Long.MIN_VALUE);
-        } else {
-            Cursor after = new Cursor().set(first.origin(), first.position() - 1);
-            searchHistory(after.advanceTo(step.continuation()), first.timestamp());
+        Cursor after = step.continuation().copy();
+        if (duplicate || ORDER_ANSWER_TYPES.contains(first.decodeInto(event).getType())) {
+            after.advanceTo(new Cursor().set(first.origin(), first.position() - 1));
         }
+        searchHistory(after, duplicate ? first.timestamp() : Long.MIN_VALUE);
     }
 
     private boolean trySendAdjacentAnswer(int site, HistoryPage page) {

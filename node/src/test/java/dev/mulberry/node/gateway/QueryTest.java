@@ -127,6 +127,20 @@ class QueryTest extends VenueFixture {
     }
 
     @Test
+    void includesEarlierEventsOfOtherSitesInAStatus() {
+        venue.shipping = false;
+        dealer.cancel(2, 0, 1);
+        trader.cancel(2, 0, 1);
+        venue.connect("c1", "trader-1").buy(1, 0, 1);
+        venue.connect("c1", "dealer-1").cancel(2, 0, 1);
+        venue.runMillis(10);
+        venue.shipping = true;
+        venue.runMillis(100);
+        assertThat(readStatus("dealer-1", 2)).startsWith(ReportType.CANCEL_PENDING, ReportType.CANCEL_PENDING);
+        assertThat(readStatus("trader-1", 1)).startsWith(ReportType.CANCEL_PENDING, FILL);
+    }
+
+    @Test
     void showsQuotaOnlyToItsDealerAndToOperators() {
         Map.of("dealer-1", 1, "operator", 1, "dealer-2", 0, "trader-1", 0).forEach((account, expectedCount) -> {
             FakeClient client = venue.connect("b1", account);
