@@ -10,6 +10,7 @@ import dev.mulberry.client.session.Queries;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,11 @@ final class FinalVerification {
         simulation.runUntilNone(checker::findDifference);
         checker.startHistoryCheck();
         simulation.runUntil("every replica's history is read", checker::isHistoryChecked);
-        IntStream.range(0, simulation.getCluster().getSettings().shardCount()).forEach(this::verifyDigests);
+        ClusterSettings settings = simulation.getCluster().getSettings();
+        // Retention may archive the common frontier between two digest queries.
+        if (!settings.hasRetention()) {
+            IntStream.range(0, settings.shardCount()).forEach(this::verifyDigests);
+        }
     }
 
     private void verifyProgress() {

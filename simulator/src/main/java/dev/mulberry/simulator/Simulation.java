@@ -74,7 +74,7 @@ public final class Simulation {
         scheduler = new Scheduler(seed);
         Recorder recorder = new Recorder(scheduler, traceOutput);
         checkers = new Checkers(settings, scheduler, recorder);
-        cluster = new Cluster(settings, scheduler, recorder, checkers::createReplicaObserver);
+        cluster = new Cluster(settings, scheduler, recorder, shard -> List.of(checkers.createReplicaObserver(shard)));
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));
     }
 
@@ -181,12 +181,12 @@ public final class Simulation {
     }
 
     public void runFor(Duration duration) {
-        runEvents(duration, () -> false);
+        scheduler.runFor(duration);
     }
 
     /** Runs until {@code condition} holds, testing it after every step. {@code goal} describes it in a failure. */
     public void runUntil(String goal, BooleanSupplier condition) {
-        require(runEvents(PROGRESS_TIMEOUT, condition), "timeout while waiting until %s", goal);
+        require(scheduler.runUntil(condition, PROGRESS_TIMEOUT), "timeout while waiting until %s", goal);
     }
 
     /** Runs until {@code obstacleFinder} finds nothing. It is called at intervals, so it may be expensive. */
@@ -260,15 +260,5 @@ public final class Simulation {
                 getInstruments().getFirst());
         clients.add(client);
         return client;
-    }
-
-    private boolean runEvents(Duration timeout, BooleanSupplier stopCondition) {
-        long limitNanos = scheduler.getNowNanos() + timeout.toNanos();
-        while (!stopCondition.getAsBoolean()) {
-            if (!scheduler.runNextEvent(limitNanos)) {
-                return false;
-            }
-        }
-        return true;
     }
 }

@@ -25,14 +25,14 @@ public final class Cluster {
     private final Scheduler scheduler;
     private final Recorder recorder;
     private final Network network;
-    private final Function<Shard, ShardService> observerFactory;
+    private final Function<Shard, List<ShardService>> observerFactory;
 
     /** Creates bootstrapped, stopped nodes. {@code observerFactory} attaches the checkers to each shard replica. */
     public Cluster(
             ClusterSettings settings,
             Scheduler scheduler,
             Recorder recorder,
-            Function<Shard, ShardService> observerFactory) {
+            Function<Shard, List<ShardService>> observerFactory) {
         this.settings = settings;
         this.scheduler = scheduler;
         this.recorder = recorder;
@@ -112,7 +112,7 @@ public final class Cluster {
         }
     }
 
-    ShardService createObserver(Shard shard) {
+    List<ShardService> createObservers(Shard shard) {
         return observerFactory.apply(shard);
     }
 

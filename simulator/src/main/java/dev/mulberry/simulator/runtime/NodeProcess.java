@@ -68,7 +68,7 @@ final class NodeProcess implements NodeRuntime {
     @Override
     public List<ShardService> createShardObservers(Shard shard) {
         host.registerShard(shard);
-        return List.of(cluster.createObserver(shard));
+        return cluster.createObservers(shard);
     }
 
     Node getNode() {

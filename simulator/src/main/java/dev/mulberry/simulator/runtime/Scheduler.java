@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** True time and the event queue. Events run in order of time, then of scheduling. */
@@ -54,8 +55,23 @@ public final class Scheduler {
         events.add(new ScheduledEvent(Math.max(timeNanos, nowNanos), scheduledCount++, action));
     }
 
+    public void runFor(Duration duration) {
+        runUntil(() -> false, duration);
+    }
+
+    /** Runs events until {@code condition} holds, and returns false if {@code timeout} passes first. */
+    public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+        long limitNanos = nowNanos + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (!runNextEvent(limitNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Runs the next event if it is due by {@code limitNanos}; otherwise advances to that time and returns false. */
-    public boolean runNextEvent(long limitNanos) {
+    private boolean runNextEvent(long limitNanos) {
         ScheduledEvent next = events.peek();
         if (next == null || next.timeNanos > limitNanos) {
             nowNanos = limitNanos;

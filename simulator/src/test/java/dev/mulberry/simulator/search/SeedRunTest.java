@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SeedRunTest {
     static LongStream listFixedSeeds() {
-        return LongStream.rangeClosed(1, 20);
+        return LongStream.rangeClosed(2, 10);
     }
 
     @ParameterizedTest

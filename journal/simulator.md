@@ -1,0 +1,30 @@
+# The simulator
+
+**Problem.** The promises must hold under combinations of faults that a test on real processes reaches once in hours and cannot repeat. Raft and the engine have random tests of their own, so the open question was the seams: checkpoints, state transfer, shipping, the control group, gateways and the client.
+
+**Design.** Whole production nodes run on one event queue. The checkers attach as an ordinary shard service, so they see each event as each replica applies it, and a violation stops the run at its cause. Checking only the clients' records would have found a lost commit seconds later, or not at all. Each seed enables 2 to 16 fault kinds, not all of them, so that the cluster is often up. Loops are polled only when the real runtime would poll them, because a spare poll hides a missing wake-up.
+
+**A clean first run meant little.** 399 of the first 400 seeds passed. The coverage counts showed why: one site replacement, 29 forwarded amends, two repeated requests and no rollback. With those raised, 29 of 600 failed. Nearly every bug since lay between two modules:
+
+| Bug | Seeds that hit it |
+|---|---|
+| A replacement site refused valid logons before it had copied the accounts | 1 in 50 |
+| After retention, each origin log began at its own time, so the merged history had gaps | 1 in 50 |
+| A replacement imported from a survivor that had not yet retired the predecessor, and then retired itself | 1 in 300 |
+| A resting order requested quota forever from a site that withheld it for an order that was not gathering | 1 in 400 |
+| A session forgot a pending cancel whose site was then lost | 1 in 300 |
+| A delayed copy of `halt` ran after `resume` | 1 in 1,000 |
+| Checkpoints of a long uncommitted suffix filled the log, and the vote that would end it could not be written | 1 in 800 |
+| A damaged snapshot stayed on disk after recovery from the log, so a later single fault looked like a lost majority | 1 in 1,000 |
+| A cancel that two sites had logged left a pending row after one was retired | 1 in 1,000 |
+| With a site retired, an order expired although its own release had just refilled the share | 1 in 2,000 |
+| A survivor asked the empty replacement for the end of its predecessor's log, while the replacement waited for it | 1 in 7,000 |
+| Retention advanced between two steps of a history read | 1 in 10,000 |
+
+None was an oversell or a lost fill. The counters found one more that no checker looks for: healthy nodes counted 1,300 malformed messages per seed, which were leader announcements.
+
+**Planted bugs test the fault generator too.** Thirteen of fourteen were caught within 132 seeds. The most basic, acknowledging before the sync, survived 1,500: the window is 0.3 ms, and a majority must lose power inside it. A fault that first slows a site's disks to 40 ms catches it within 50 seeds.
+
+**Failures that were the simulator's.** Two sites' clocks stepped within the lifetime of one sample, which is a wrong majority. A replacement received delayed in-site messages of machines that no longer existed. The final probe's posting was taken by resting orders. Each was fixed in the fault model, not in a checker's limit. One checker was too lenient instead: it excused unanswered requests at any site that had ever been lost, including its replacement.
+
+**Speed.** The aim was 0.3 s per seed, and the result is about 0.55 s of one core, for some 160,000 steps. The profile is flat, with the engine's `apply` on nine or more replicas first at 22%. Indexing the checkers' events by log and account removed about 15%. Shorter runs would be faster, but site replacement and replica moves need the simulated time.
