@@ -57,6 +57,11 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--faults", paramLabel = "FILE", description = "Apply this faults.csv to the local cluster.")
     private @Nullable Path faultsFile;
 
+    @Option(
+            names = "--shared-cpus",
+            description = "Do not give each loop a CPU of its own; for a machine with other work.")
+    private boolean sharedCpus;
+
     @Option(names = "--record", description = "Write fills.csv, and every request and response for 'check'.")
     private boolean keepRecord;
 
@@ -110,7 +115,10 @@ final class BenchCommand implements Callable<Integer> {
         }
         RunReport report;
         if (configurationFile == null) {
-            LocalClusterOptions cluster = clusterShape.buildOptions(outputDirectory.resolve("cluster"));
+            LocalClusterOptions cluster = clusterShape
+                    .createBuilder(outputDirectory.resolve("cluster"))
+                    .dedicatedCpus(!sharedCpus)
+                    .build();
             FaultSchedule faults = faultsFile == null ? FaultSchedule.EMPTY : FaultSchedule.read(faultsFile, cluster);
             report = createBenchmark(cluster.siteCount()).runOnNewCluster(cluster, faults);
         } else {

@@ -46,7 +46,7 @@ final class ClusterCommand {
             @Option(names = "--foreground", description = "Run until interrupted.") boolean foreground)
             throws IOException, InterruptedException {
         if (foreground) {
-            superviseCluster(shape.buildOptions(directory));
+            superviseCluster(shape.createBuilder(directory).build());
         } else if (ClusterSupervisor.findProcess(directory).isEmpty()) {
             startSupervisor();
         }

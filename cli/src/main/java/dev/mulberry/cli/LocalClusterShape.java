@@ -26,13 +26,13 @@ final class LocalClusterShape {
     @Option(names = "--node-setting", paramLabel = "KEY=VALUE", description = "A setting of all nodes: cores=2.")
     private Map<String, String> nodeSettings = new HashMap<>();
 
-    LocalClusterOptions buildOptions(Path directory) {
+    LocalClusterOptions.Builder createBuilder(Path directory) {
         LocalClusterOptions.Builder builder = LocalClusterOptions.builder(directory)
                 .siteCount(siteCount)
                 .nodesPerSite(nodesPerSite)
                 .shardCount(shardCount)
                 .basePort(basePort);
         nodeSettings.forEach(builder::nodeSetting);
-        return builder.build();
+        return builder;
     }
 }

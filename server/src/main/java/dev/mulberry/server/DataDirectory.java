@@ -9,6 +9,7 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.server.tls.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -32,7 +33,7 @@ final class DataDirectory implements Closeable {
 
     /** Creates the directory if it is missing. The operating system releases the lock when the process ends. */
     static DataDirectory lockDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
-        Path directory = Files.createDirectories(node.dataDirectory());
+        Path directory = PrivateFiles.createDirectory(node.dataDirectory());
         FileChannel lockChannel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         try {
             if (lockChannel.tryLock() == null) {

@@ -92,7 +92,7 @@ public final class ServerProcess {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(server.getNode()), "shutdown"));
             Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
-                    .start(Posix.withBackgroundPriority(() -> warmUp(server.getNode(), timeSource)));
+                    .start(Posix.withBackgroundPriority(() -> warmUp(server, timeSource)));
             while (true) {
                 checkNode(server.getNode(), warmUp.isAlive());
                 Thread.sleep(CHECK_INTERVAL);
@@ -119,12 +119,14 @@ public final class ServerProcess {
         return server;
     }
 
-    private void warmUp(Node node, TimeSource timeSource) {
+    private void warmUp(NodeServer server, TimeSource timeSource) {
         Duration maxDuration = configuration.resources().maxWarmUpTime();
         if (maxDuration.isPositive()) {
             WarmUp.runWarmUp(maxDuration, configuration.dataDirectory().resolve("warm-up"), timeSource);
         }
-        node.getContext().setWarmingUp(false);
+        // Only now, so that the warm-up and its compilation can use every CPU.
+        server.getLoops().assignCpus(configuration.cpus());
+        server.getNode().getContext().setWarmingUp(false);
     }
 
     private void checkNode(Node node, boolean warmingUp) {

@@ -1,17 +1,29 @@
 package dev.mulberry.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
     @TempDir
     private Path directory;
+
+    @Test
+    void letsOnlyTheOwnerEnterTheDirectory() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+
+        DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+
+        assertThat(Files.getPosixFilePermissions(directory.resolve("data/a1")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
 
     @Test
     void refusesTheDiskOfAnotherNode() throws IOException {

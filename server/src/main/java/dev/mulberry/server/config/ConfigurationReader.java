@@ -4,6 +4,7 @@ import static dev.mulberry.server.config.NodeResources.MAX_LOOP_COUNT;
 
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.server.os.CpuAffinity;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
@@ -89,8 +91,13 @@ final class ConfigurationReader {
                 .replace("{name}", NodeId.formatName(nodeId));
         Path dataDirectory = section.convertValue(
                 "data_directory", () -> file.resolveSibling(directory).normalize());
-        NodeConfiguration node =
-                new NodeConfiguration(nodeId, readAddresses(section), dataDirectory, readResources(section));
+        NodeResources resources = readResources(section);
+        NodeConfiguration node = new NodeConfiguration(
+                nodeId,
+                readAddresses(section),
+                dataDirectory,
+                resources,
+                readCpus(section, resources.getOrderLoopCount()));
         section.rejectUnknownKeys();
         return node;
     }
@@ -127,6 +134,17 @@ final class ConfigurationReader {
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", coreCount == 1 ? 0 : 20, 0, 600)),
                 section.getStrings("jvm_options"));
+    }
+
+    private static CpuAssignment readCpus(Section section, int loopCount) {
+        List<Integer> loopCpus = section.getIndexes("loop_cpus", CpuAffinity.MAX_CPU_COUNT);
+        if (!loopCpus.isEmpty()
+                && (loopCpus.size() != loopCount || Set.copyOf(loopCpus).size() != loopCount)) {
+            throw section.createError(
+                    "loop_cpus",
+                    "must list " + loopCount + " different CPUs, one for each shard and gateway loop, not " + loopCpus);
+        }
+        return new CpuAssignment(loopCpus, section.getIndexes("background_cpus", CpuAffinity.MAX_CPU_COUNT));
     }
 
     private static String readHost(Section section, String key, String defaultHost) {

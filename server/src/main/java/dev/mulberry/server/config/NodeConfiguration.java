@@ -4,7 +4,8 @@ import dev.mulberry.node.runtime.NodeId;
 import java.nio.file.Path;
 
 /** One node's table of the cluster file, with defaults applied. */
-public record NodeConfiguration(int nodeId, NodeAddresses addresses, Path dataDirectory, NodeResources resources) {
+public record NodeConfiguration(
+        int nodeId, NodeAddresses addresses, Path dataDirectory, NodeResources resources, CpuAssignment cpus) {
     public String getName() {
         return NodeId.formatName(nodeId);
     }

@@ -1,6 +1,8 @@
 package dev.mulberry.server.config;
 
 import dev.mulberry.node.runtime.NodeSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,18 +22,9 @@ public record NodeResources(
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
 
-    private static final List<String> LOW_LATENCY_OPTIONS = List.of(
-            "-XX:+UseZGC",
-            "-XX:-ZUncommit",
-            "-XX:-ZProactive",
-            "-XX:+AlwaysPreTouch",
-            "-XX:+UseCompactObjectHeaders",
-            // Compiles branches that have not been taken yet. Otherwise the first overload, eviction or failover
-            // discards the loops' compiled code at the moment when it is needed most (journal/warm-up.md).
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
-            // A node sees more events in one second at peak than in its whole warm-up.
-            "-XX:CompileThresholdScaling=0.25");
+    /** Shenandoah has short pauses, like ZGC, and also compressed pointers and huge pages (journal/jvm-options.md). */
+    private static final List<String> SHENANDOAH_OPTIONS =
+            List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions", "-XX:ShenandoahControlIntervalMin=10");
 
     static int getDefaultShardLoopCount(int coreCount) {
         return Math.clamp(coreCount / 2, 1, MAX_LOOP_COUNT);
@@ -43,6 +36,11 @@ public record NodeResources(
 
     public NodeSettings getNodeSettings() {
         return new NodeSettings(shardLoopCount, gatewayLoopCount, (long) logMebibytes << 20, 1, historyRetention);
+    }
+
+    /** Returns the number of loops on the order path, which is all but the control loop. */
+    public int getOrderLoopCount() {
+        return shardLoopCount + gatewayLoopCount;
     }
 
     public int getHandshakeThreadCount() {
@@ -62,8 +60,16 @@ public record NodeResources(
             // A concurrent collector and the optimizing compiler would compete with the loops for the only core.
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
-            options.add("-Xms" + heapMebibytes / 2 + "m");
-            options.addAll(LOW_LATENCY_OPTIONS);
+            options.addAll(
+                    List.of("-Xms" + heapMebibytes + "m", "-XX:+AlwaysPreTouch", "-XX:+UseCompactObjectHeaders"));
+            if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+                options.add("-XX:+UseTransparentHugePages");
+            }
+            // Oracle builds its JDK without Shenandoah.
+            options.addAll(
+                    System.getProperty("java.vendor").startsWith("Oracle")
+                            ? List.of("-XX:+UseZGC")
+                            : SHENANDOAH_OPTIONS);
         }
         options.addAll(extraJvmOptions);
         return options;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
@@ -74,13 +75,26 @@ final class Section {
     }
 
     List<String> getStrings(String key) {
-        String expected = "an array of quoted strings";
+        return getArray(key, "an array of quoted strings", String.class::isInstance).stream()
+                .map(value -> value.toString().strip())
+                .toList();
+    }
+
+    /** Returns an array of integers from 0 to {@code limit - 1}. */
+    List<Integer> getIndexes(String key, int limit) {
+        Predicate<Object> isValid = value -> value instanceof Long index && index >= 0 && index < limit;
+        return getArray(key, "an array of integers from 0 to " + (limit - 1), isValid).stream()
+                .map(value -> ((Long) value).intValue())
+                .toList();
+    }
+
+    private List<Object> getArray(String key, String expected, Predicate<Object> isValid) {
         TomlArray array = findValue(key, TomlArray.class, expected);
         List<Object> values = array == null ? List.of() : array.toList();
-        if (!values.stream().allMatch(String.class::isInstance)) {
+        if (!values.stream().allMatch(isValid)) {
             throw createError(key, "must be " + expected + ", not " + values);
         }
-        return values.stream().map(value -> value.toString().strip()).toList();
+        return values;
     }
 
     /** Runs {@code conversion}, and reports its {@link IllegalArgumentException} as an error at {@code key}. */

@@ -8,7 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link BackgroundExecutor} with its own thread, which starts with the first task. */
+/** A {@link BackgroundExecutor} with its own thread. */
 final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
     private final ExecutorService worker;
     private final Executor loop;
@@ -20,6 +20,8 @@ final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
                 body -> Thread.ofPlatform().daemon().name(threadName).unstarted(Posix.withBackgroundPriority(body)));
         this.loop = loop;
         this.failureHandler = failureHandler;
+        // Started now, because a thread that the loop started would inherit the loop's CPU.
+        worker.execute(() -> {});
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.server.config.CpuAssignment;
+import dev.mulberry.server.os.CpuAffinity;
 import io.netty.channel.IoHandlerFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +52,20 @@ public final class LoopGroup {
 
     public void startThreads(IntFunction<Loop> loopsByAddress) {
         threads.forEach(thread -> thread.startThread(loopsByAddress.apply(thread.getAddress())));
+    }
+
+    /** Moves every thread of this process to the CPUs that {@code assignment} gives it. */
+    public void assignCpus(CpuAssignment assignment) {
+        List<Integer> loopCpus = assignment.loopCpus();
+        List<Integer> candidates =
+                assignment.backgroundCpus().isEmpty() ? CpuAffinity.getCurrentCpus() : assignment.backgroundCpus();
+        CpuAffinity.restrictAllThreads(
+                candidates.stream().filter(cpu -> !loopCpus.contains(cpu)).toList());
+        for (int index = 0; index < loopCpus.size(); index++) {
+            LoopThread thread = threads.get(index);
+            int cpu = loopCpus.get(index);
+            thread.execute(() -> thread.dedicateCpu(cpu));
+        }
     }
 
     /** Stops the threads and closes their connections. Call once. */

@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.Transport;
+import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.storage.BackgroundExecutor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -12,6 +13,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -22,21 +24,28 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The thread of one {@link Loop}, which also owns that loop's sockets.
  *
  * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
  * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
- * Batches therefore grow with load, with no timer and no spinning.
+ * Batches therefore grow with load, with no timer. On a CPU of its own, a busy loop polls instead of waiting.
  *
  * <p>Only {@link #wake}, {@link #execute} and {@link #takeIterationMicros} may be called from other threads.
  */
 public final class LoopThread implements LoopContext, Transport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoopThread.class);
+
     /** The argument with which Netty does not block. */
     private static final long NO_WAIT = -1;
 
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Leaves the core to its other hardware thread for a microsecond or two between epoll calls. */
+    private static final int PAUSES_PER_SPIN = 40;
 
     private final int address;
     private final LoopGroup group;
@@ -58,6 +67,9 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** When this iteration received its first input, or 0 while the thread waits. */
     private long busySinceNanos;
+
+    /** Null unless the thread has a CPU of its own. */
+    private @Nullable SpinPolicy spinPolicy;
 
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
@@ -193,6 +205,15 @@ public final class LoopThread implements LoopContext, Transport {
         thread.start();
     }
 
+    /** Moves the thread to {@code cpu}, where it may spin. Call on this thread. */
+    void dedicateCpu(int cpu) {
+        if (CpuAffinity.restrictCurrentThread(List.of(cpu))) {
+            spinPolicy = new SpinPolicy();
+        } else {
+            LOGGER.warn("CPU {} of loop_cpus is not available to this process, so this loop shares the others", cpu);
+        }
+    }
+
     void stopThread() throws InterruptedException {
         running = false;
         wake();
@@ -236,9 +257,30 @@ public final class LoopThread implements LoopContext, Transport {
         }
     }
 
+    private void waitForInput(long waitNanos) {
+        long startNanos = timeSource.getMonotonicNanos();
+        if (spinPolicy != null && spinPolicy.shouldSpin(startNanos)) {
+            do {
+                eventLoop.runNow();
+                for (int i = 0; i < PAUSES_PER_SPIN && waitNanos != NO_WAIT && !hasInput(); i++) {
+                    Thread.onSpinWait();
+                }
+            } while (!hasInput() && timeSource.getMonotonicNanos() - startNanos < waitNanos);
+        } else {
+            eventLoop.run(waitNanos);
+        }
+        if (spinPolicy != null && hasInput()) {
+            spinPolicy.recordInput(startNanos);
+        }
+    }
+
+    private boolean hasInput() {
+        return busySinceNanos != 0 || wakeRequested;
+    }
+
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
-        eventLoop.run(waitNanos);
+        waitForInput(waitNanos);
         wakeRequested = false;
         if (!beginInput()) {
             return NO_WAIT;

@@ -37,17 +37,21 @@ public final class Posix {
     public static Runnable withBackgroundPriority(Runnable threadBody) {
         return () -> {
             // The JVM ignores Thread.setPriority on Linux, and on other systems nice would affect the whole process.
-            if ("Linux".equals(System.getProperty("os.name"))) {
+            if (isLinux()) {
                 callFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT), BACKGROUND_NICE_INCREMENT);
             }
             threadBody.run();
         };
     }
 
-    private static void callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
+    static boolean isLinux() {
+        return "Linux".equals(System.getProperty("os.name"));
+    }
+
+    static int callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
         Linker linker = Linker.nativeLinker();
         try {
-            linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
+            return (int) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
                     .invokeWithArguments(arguments);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call " + name, failure);

@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.agrona.IoUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,9 @@ public final class WarmUp {
 
     /** The warm-up ends after an interval with less compilation than this. */
     private static final long SETTLED_COMPILATION_MILLIS = 150;
+
+    /** Direct buffers are freed by another thread after the collection. */
+    private static final Duration CLEANER_DELAY = Duration.ofMillis(300);
 
     private WarmUp() {}
 
@@ -56,8 +62,23 @@ public final class WarmUp {
         } finally {
             IoUtil.delete(scratchDirectory.toFile(), true);
         }
-        // Returns the throwaway nodes' direct memory, and lets the market open on an empty young generation.
+        releaseMemory();
+    }
+
+    /** Returns the throwaway nodes' memory, and lets the market open on an empty young generation. */
+    private static void releaseMemory() {
         System.gc();
+        LockSupport.parkNanos(CLEANER_DELAY.toNanos());
+        try {
+            ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "systemTrimNativeHeap",
+                            null,
+                            null);
+        } catch (JMException e) {
+            LOGGER.debug("cannot trim the native heap", e);
+        }
     }
 
     /** Trades for at least one interval, and returns the number of execution reports received. */

@@ -3,6 +3,8 @@ package dev.mulberry.testbed.bench;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.server.os.CpuAffinity;
+import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.testbed.load.LoadGenerator;
 import dev.mulberry.testbed.load.LoadProgress;
 import dev.mulberry.testbed.record.GeneratorRecord;
@@ -89,11 +91,14 @@ final class LoadRun {
         Verification verification;
         try (generator) {
             sendSetUp(generator, mapping);
+            List<Integer> allCpus = CpuAffinity.getCurrentCpus();
+            leaveCpusOfNodes(generator);
             clock = createClock();
             generator.startLoad(clock);
             observations = new LoadObserver(target, operator, clock, schedule.durationNanos())
                     .observeLoad(mapping.getInstruments(), hotInstrument, generator.getProgress(), console);
             drainRequests(generator);
+            CpuAffinity.restrictAllThreads(allCpus);
             verification = verifyHistory(generator, mapping, clock);
         }
         responseLogs.addAll(0, generator.getResponseLogs());
@@ -143,6 +148,15 @@ final class LoadRun {
         Thread.sleep(IDLE_TIME);
         requireReplicated("the set-up");
         System.gc();
+    }
+
+    /** Keeps this process, with its link emulator, off the CPUs that a local cluster dedicates to its loops. */
+    private void leaveCpusOfNodes(LoadGenerator generator) {
+        if (target instanceof LocalTarget) {
+            List<Integer> generatorCpus = CpuLayout.getGeneratorCpus(target.getConfiguration());
+            CpuAffinity.restrictAllThreads(CpuLayout.getBackgroundCpus(target.getConfiguration()));
+            generator.dedicateCpus(generatorCpus);
+        }
     }
 
     private int chooseThreadCount() {

@@ -3,6 +3,8 @@ package dev.mulberry.testbed.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.CpuAssignment;
+import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.tls.ClusterCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,6 +32,18 @@ final class LocalClusterFile {
     private LocalClusterFile() {}
 
     static ClusterConfiguration writeFiles(LocalClusterOptions options) throws IOException {
+        ClusterConfiguration configuration = writeClusterFile(options, Map.of());
+        if (options.dedicatedCpus()) {
+            // The number of loops is known only once the settings have been read.
+            configuration = writeClusterFile(
+                    options, CpuLayout.assignCpus(configuration.nodes(), CpuAffinity.getCurrentCpus()));
+        }
+        ClusterCredentials.createMissingFiles(configuration);
+        return configuration;
+    }
+
+    private static ClusterConfiguration writeClusterFile(
+            LocalClusterOptions options, Map<Integer, CpuAssignment> cpusByNodeId) throws IOException {
         StringBuilder text = new StringBuilder("""
                 [cluster]
                 shard_count = %s
@@ -42,12 +56,14 @@ final class LocalClusterFile {
         int port = options.basePort() != 0 ? options.basePort() : findFreePorts(portCount);
         for (int nodeId : options.getNodeIds()) {
             text.append(formatNode(nodeId, port, options.siteCount()));
+            CpuAssignment cpus = cpusByNodeId.get(nodeId);
+            if (cpus != null) {
+                text.append("loop_cpus = %s\nbackground_cpus = %s\n".formatted(cpus.loopCpus(), cpus.backgroundCpus()));
+            }
             port += PORTS_PER_NODE;
         }
         Path file = Files.createDirectories(options.directory()).resolve(ClusterConfiguration.FILE_NAME);
-        ClusterConfiguration configuration = ClusterConfiguration.read(Files.writeString(file, text));
-        ClusterCredentials.createMissingFiles(configuration);
-        return configuration;
+        return ClusterConfiguration.read(Files.writeString(file, text));
     }
 
     /** Divides the machine evenly among the nodes and one load generator. */

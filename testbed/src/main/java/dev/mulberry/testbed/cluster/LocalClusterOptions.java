@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param directory receives the cluster file, credentials, logs and data
  * @param basePort the first of five consecutive ports per node, or 0 to pick free ones
  * @param maxClockOffset the nodes' clock offsets are spread evenly from minus this to plus this
+ * @param dedicatedCpus whether to give each loop a CPU of its own if there are enough; only for an otherwise idle machine
  * @param nodeSettings keys of the cluster file's {@code [defaults]} table, with values in TOML syntax
  */
 public record LocalClusterOptions(
@@ -26,6 +27,7 @@ public record LocalClusterOptions(
         int basePort,
         Duration roundTrip,
         Duration maxClockOffset,
+        boolean dedicatedCpus,
         Map<String, String> nodeSettings) {
 
     public LocalClusterOptions {
@@ -70,6 +72,7 @@ public record LocalClusterOptions(
         private int shardCount = Topology.MAX_SHARD_COUNT;
         private int replicaCount = 3;
         private int basePort;
+        private boolean dedicatedCpus;
         private Duration roundTrip = Duration.ofMillis(70);
         private Duration maxClockOffset = Duration.ofMillis(300);
 
@@ -112,6 +115,11 @@ public record LocalClusterOptions(
             return this;
         }
 
+        public Builder dedicatedCpus(boolean dedicatedCpus) {
+            this.dedicatedCpus = dedicatedCpus;
+            return this;
+        }
+
         public Builder nodeSetting(String key, String tomlValue) {
             nodeSettings.put(key, tomlValue);
             return this;
@@ -127,6 +135,7 @@ public record LocalClusterOptions(
                     basePort,
                     roundTrip,
                     maxClockOffset,
+                    dedicatedCpus,
                     Map.copyOf(nodeSettings));
         }
     }

@@ -112,6 +112,13 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
+    /** Gives each event loop one of {@code cpus}, as far as they go. */
+    public void dedicateCpus(List<Integer> cpus) {
+        for (int index = 0; index < Math.min(cpus.size(), loops.size()); index++) {
+            loops.get(index).dedicateCpu(cpus.get(index));
+        }
+    }
+
     /** Starts sending the timed requests, and returns at once. */
     public void startLoad(RunClock clock) {
         progress.startIntervals(clock);

@@ -8,11 +8,13 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.VenueMapping;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +48,7 @@ final class LoadLoop {
     private volatile int sentCount;
     private volatile boolean timed;
     private volatile boolean stopped;
+    private boolean spinning;
 
     LoadLoop(RequestTable requests, VenueMapping mapping, LoadProgress progress) {
         this.requests = requests;
@@ -87,6 +90,13 @@ final class LoadLoop {
                     sentCount = next;
                 },
                 getEventLoop());
+    }
+
+    /** Moves this loop to {@code cpu}, where it polls for the next request's time instead of setting a timer. */
+    void dedicateCpu(int cpu) {
+        if (getUnsentCount() > 0) {
+            getEventLoop().execute(() -> spinning = CpuAffinity.restrictCurrentThread(List.of(cpu)));
+        }
     }
 
     void startLoad(RunClock clock) {
@@ -144,7 +154,7 @@ final class LoadLoop {
         }
         sentCount = next;
         if (next < requestIndexes.size() && !stopped) {
-            getEventLoop().schedule(() -> sendDueRequests(clock), delayNanos, TimeUnit.NANOSECONDS);
+            getEventLoop().schedule(() -> sendDueRequests(clock), spinning ? 1 : delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 

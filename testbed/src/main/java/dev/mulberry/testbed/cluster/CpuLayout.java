@@ -1,0 +1,48 @@
+package dev.mulberry.testbed.cluster;
+
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.CpuAssignment;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.os.CpuAffinity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Divides this machine's CPUs: one for each loop, a quarter for a load generator, and the rest for all other threads. */
+public final class CpuLayout {
+    private CpuLayout() {}
+
+    /** Returns the CPUs that a local cluster leaves to a load generator, or none if it dedicates no CPUs. */
+    public static List<Integer> getGeneratorCpus(ClusterConfiguration cluster) {
+        List<Integer> cpus = new ArrayList<>(CpuAffinity.getCurrentCpus());
+        cluster.nodes().forEach(node -> cpus.removeAll(node.cpus().loopCpus()));
+        return cpus.removeAll(getBackgroundCpus(cluster)) ? cpus : List.of();
+    }
+
+    public static List<Integer> getBackgroundCpus(ClusterConfiguration cluster) {
+        return cluster.nodes().getFirst().cpus().backgroundCpus();
+    }
+
+    /** Returns the assignment by node id, or none if fewer than one CPU per two nodes would remain for other threads. */
+    static Map<Integer, CpuAssignment> assignCpus(List<NodeConfiguration> nodes, List<Integer> cpus) {
+        int loopCount = nodes.stream()
+                .mapToInt(node -> node.resources().getOrderLoopCount())
+                .sum();
+        int firstBackgroundIndex = loopCount + cpus.size() / 4;
+        if (cpus.size() - firstBackgroundIndex < Math.ceilDiv(nodes.size(), 2)) {
+            return Map.of();
+        }
+        Map<Integer, CpuAssignment> assignments = new HashMap<>();
+        int startIndex = 0;
+        for (NodeConfiguration node : nodes) {
+            int endIndex = startIndex + node.resources().getOrderLoopCount();
+            assignments.put(
+                    node.nodeId(),
+                    new CpuAssignment(
+                            cpus.subList(startIndex, endIndex), cpus.subList(firstBackgroundIndex, cpus.size())));
+            startIndex = endIndex;
+        }
+        return assignments;
+    }
+}
