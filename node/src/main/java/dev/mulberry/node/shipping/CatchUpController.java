@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Local orders come first. Whatever the backlog saturates (a loop, a follower, the disk or the network) shows as a
  * longer time from proposal to application. So the speed falls multiplicatively while that latency is well above its level
- * before the backlog, and rises additively otherwise.
+ * in normal operation, and rises additively otherwise.
  */
 final class CatchUpController {
     /** A backlog drains in a seventh of the time that it took to build up: 86 s for ten minutes. */
@@ -48,12 +48,13 @@ final class CatchUpController {
     }
 
     /** Adjusts the speed to the latency since the last call. Called once per heartbeat interval. */
-    void adjustSpeed(boolean hasBacklog, long nowNanos) {
+    void adjustSpeed(boolean hasBacklog, boolean areAllSitesReachable, long nowNanos) {
         long pendingNanos = probeEndBytes == NO_PROBE ? 0 : nowNanos - probeStartNanos;
         long latencyNanos = sampleCount == 0 ? pendingNanos : latencySumNanos / sampleCount;
         if (sampleCount > 0 && baselineNanos == 0) {
             baselineNanos = latencyNanos;
-        } else if (sampleCount > 0 && (!hasBacklog || latencyNanos < baselineNanos)) {
+        } else if (sampleCount > 0 && !hasBacklog && (areAllSitesReachable || latencyNanos > baselineNanos)) {
+            // A cut-off site imports nothing, so its latency is lower than it can be after the heal.
             baselineNanos += (latencyNanos - baselineNanos) / BASELINE_SMOOTHING;
         }
         boolean isCongested = hasBacklog && latencyNanos > LATENCY_LIMIT_FACTOR * baselineNanos + LATENCY_MARGIN_NANOS;

@@ -112,12 +112,17 @@ final class ShardImporter {
     void checkProgress(long nowNanos) {
         boolean hasBacklog = getSubscription(links.first().getSite()).hasBacklog()
                 || getSubscription(links.second().getSite()).hasBacklog();
-        catchUp.adjustSpeed(hasBacklog, nowNanos);
+        ShardEngine engine = shard.getEngine();
+        catchUp.adjustSpeed(
+                hasBacklog,
+                engine.isReachable(links.first().getSite())
+                        && engine.isReachable(links.second().getSite()),
+                nowNanos);
         updatePacers(nowNanos);
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];
             ReceivedBatch batch = importer.getSubscription().getQueue().peekBatch();
-            if (batch != null && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
+            if (batch != null && engine.isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
                 importer.resetToCommitted();
             }
             importer.getSubscription().checkProgress(nowNanos);

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class CatchUpControllerTest {
     private final CatchUpController controller = new CatchUpController();
+    private boolean isCutOff;
     private long nowNanos;
     private long proposedBytes;
 
@@ -37,13 +38,23 @@ class CatchUpControllerTest {
         assertThat(controller.getSpeed()).isEqualTo(CatchUpController.MAX_SPEED);
     }
 
+    @Test
+    void lowLatencyDuringThePartitionDoesNotSlowTheCatchUp() {
+        runIntervals(50, false, () -> 10);
+        isCutOff = true;
+        runIntervals(500, false, () -> 4);
+        runIntervals(50, true, () -> 12);
+
+        assertThat(controller.getSpeed()).isEqualTo(CatchUpController.MAX_SPEED);
+    }
+
     private void runIntervals(int intervalCount, boolean hasBacklog, IntSupplier latencyMillis) {
         for (int interval = 0; interval < intervalCount; interval++) {
             controller.sampleLatency(++proposedBytes, 1, nowNanos);
             controller.sampleLatency(
                     proposedBytes, 0, nowNanos + TimeUnit.MILLISECONDS.toNanos(latencyMillis.getAsInt()));
             nowNanos += LeaderSession.HEARTBEAT_INTERVAL_NANOS;
-            controller.adjustSpeed(hasBacklog, nowNanos);
+            controller.adjustSpeed(hasBacklog, !isCutOff && !hasBacklog, nowNanos);
         }
     }
 }
