@@ -30,10 +30,6 @@ public record ClusterSettings(
         return new ClusterSettings(nodeCounts, replicaCount, newShardCount, hasNtp, nodeSettings);
     }
 
-    public ClusterSettings withNtp() {
-        return new ClusterSettings(nodeCounts, replicaCount, shardCount, true, nodeSettings);
-    }
-
     public int getSiteCount() {
         return nodeCounts.size();
     }

@@ -42,11 +42,6 @@ public record HistoryQuery(
         return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, accounts, newInstrument);
     }
 
-    /** Returns the query for the next page, given {@link HistoryPage#getNextIndex}. */
-    public HistoryQuery withFromIndex(long newFromIndex) {
-        return new HistoryQuery(newFromIndex, toIndex, maxBytes, minTimestamp, accounts, instrument);
-    }
-
     boolean matches(HistoryEvent event) {
         return event.getTimestamp() >= minTimestamp
                 && (accounts.isEmpty()

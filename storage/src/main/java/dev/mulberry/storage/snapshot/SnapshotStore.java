@@ -50,15 +50,6 @@ public final class SnapshotStore {
         this.fileSystem = fileSystem;
     }
 
-    /** Returns the groups that have a snapshot, in ascending order. */
-    public List<Integer> listGroups() throws IOException {
-        return fileSystem.listFiles(DIRECTORY).stream()
-                .filter(name -> name.matches("[0-9]{1,3}\\" + CURRENT_SUFFIX))
-                .map(name -> Integer.valueOf(name.substring(0, name.indexOf('.'))))
-                .sorted()
-                .toList();
-    }
-
     /** Durably replaces the snapshot of {@code group}. */
     public void write(int group, ContentWriter writer) throws IOException {
         String path = getPath(group, PARTIAL_SUFFIX);

@@ -84,7 +84,13 @@ final class HistoryFixture {
         List<Event> events = new ArrayList<>();
         long nextIndex = query.fromIndex();
         while (nextIndex <= Math.min(query.toIndex(), log.getLastIndex())) {
-            HistoryPage page = readPage(query.withFromIndex(nextIndex));
+            HistoryPage page = readPage(new HistoryQuery(
+                    nextIndex,
+                    query.toIndex(),
+                    query.maxBytes(),
+                    query.minTimestamp(),
+                    query.accounts(),
+                    query.instrument()));
             for (int row = 0; row < page.getEventCount(); row++) {
                 events.add(Event.copyOf(page.getEvent(row)));
             }

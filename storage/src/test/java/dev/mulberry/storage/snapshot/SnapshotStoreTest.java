@@ -29,7 +29,6 @@ class SnapshotStoreTest {
         byte[] latest = writeSnapshot(store, 300_000);
         disk.losePower(random);
         assertThat(readSnapshot(store)).isEqualTo(latest);
-        assertThat(store.listGroups()).containsExactly(GROUP);
 
         store.delete(GROUP);
 
