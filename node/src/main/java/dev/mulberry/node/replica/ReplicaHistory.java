@@ -40,6 +40,8 @@ final class ReplicaHistory {
 
     private ShardHistory files;
     private int pendingOpenCount;
+    private int pendingSyncCount;
+    private boolean hasUnsyncedFetches;
     private boolean complete = true;
     private int peerIndex;
     private boolean awaitingAnswer;
@@ -153,6 +155,7 @@ final class ReplicaHistory {
     }
 
     private void onProgress() {
+        hasUnsyncedFetches = true;
         awaitingAnswer = false;
         requestDeadlineNanos = 0;
     }
@@ -171,7 +174,17 @@ final class ReplicaHistory {
     }
 
     private void updateCompleteness() {
-        complete = pendingOpenCount == 0 && findIncompleteOrigin() < 0;
+        boolean hasAllEvents = pendingOpenCount == 0 && findIncompleteOrigin() < 0;
+        if (hasAllEvents && hasUnsyncedFetches) {
+            // The command log cannot reproduce fetched events, so they count as a copy only once they are durable.
+            hasUnsyncedFetches = false;
+            pendingSyncCount++;
+            sync(() -> {
+                pendingSyncCount--;
+                replica.requestPoll();
+            });
+        }
+        complete = hasAllEvents && pendingSyncCount == 0;
     }
 
     private int findIncompleteOrigin() {
