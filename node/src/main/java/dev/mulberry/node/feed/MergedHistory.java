@@ -10,16 +10,19 @@ import dev.mulberry.storage.history.OriginLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's origin logs as one history, addressed by client positions. Callbacks run on the shard's loop. */
 final class MergedHistory {
-    /**
-     * Recent events are scanned on the loop, this many per step. A smaller step would shorten the pause, but a replay gets one
-     * step per round trip and must outrun the busiest shard.
-     */
-    private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 4096;
+    /** Recent events are scanned on the loop, this many per origin and page. */
+    private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 8192;
+
+    /** The last page of a replay must fit a transport message, after a batch that is nearly full. */
+    private static final int MAX_LAST_PAGE_BYTES = 768 * 1024;
+
+    private static final int EVENT_OVERHEAD_BYTES = 16;
 
     private static final int ORIGIN_PAGE_BYTES = 64 * 1024;
 
@@ -84,7 +87,7 @@ final class MergedHistory {
 
     /** Returns a filter with larger pages. A replay must outrun the live events at one page per round trip. */
     HistoryQuery createReplayFilter() {
-        return HistoryQuery.ofRange(1, Long.MAX_VALUE, 2 * originPageBytes);
+        return HistoryQuery.ofRange(1, Long.MAX_VALUE, 4 * originPageBytes);
     }
 
     /** Reads the next events that match {@code filter}. A page may be empty before the end, but always advances. */
@@ -96,29 +99,37 @@ final class MergedHistory {
     }
 
     /**
-     * Returns {@code page} extended to the present end of the logs, or null if too many events follow it to read them
-     * without leaving the loop.
+     * Returns {@code page} extended to the present end of the logs, or null if the rest is not all in memory or is too large.
+     * This may scan the whole tail at once: with any lower limit, a replay on a saturated shard never reaches the end.
      */
     @Nullable
     MergedPage extendToEnd(MergedPage page, AccountFilter accounts) {
-        Cursor end = getEnd();
-        if (end.countEvents() - page.next().countEvents() > maxSynchronousEventCount) {
+        if (!IntStream.range(0, originCount).allMatch(origin -> isInMemoryAfter(origin, page.next()))) {
             return null;
         }
+        int pageBytes = page.events().stream()
+                .mapToInt(event -> EVENT_OVERHEAD_BYTES + event.bytes().capacity())
+                .sum();
         List<LoggedEvent> events = new ArrayList<>(page.events());
         for (int origin = 0; origin < originCount; origin++) {
             OriginLog log = getLog(origin);
             for (long index = LogPosition.getIndex(page.next().get(origin)) + 1; index <= log.getLastIndex(); index++) {
-                if (!log.readRecent(index, recentEvent)) {
+                if (pageBytes > MAX_LAST_PAGE_BYTES || !log.readRecent(index, recentEvent)) {
                     return null;
                 }
                 if (accounts.matches(recentEvent.getFirstAccount(), recentEvent.getSecondAccount())) {
                     events.add(copyEvent(origin, recentEvent));
+                    pageBytes += EVENT_OVERHEAD_BYTES + recentEvent.getLength();
                 }
             }
         }
         events.sort(LoggedEvent.HISTORY_ORDER);
-        return new MergedPage(Reason.NONE, events, end, true);
+        return new MergedPage(Reason.NONE, events, getEnd(), true);
+    }
+
+    private boolean isInMemoryAfter(int origin, Cursor cursor) {
+        long index = LogPosition.getIndex(cursor.get(origin)) + 1;
+        return index > getLog(origin).getLastIndex() || getLog(origin).readRecent(index, recentEvent);
     }
 
     LoggedEvent copyEvent(int origin, HistoryEvent event) {

@@ -7,6 +7,7 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
 import dev.mulberry.node.feed.codec.ReplayPageDecoder;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.Protocol;
@@ -15,11 +16,14 @@ import dev.mulberry.protocol.StreamPositionsEncoder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one shard's live and replayed events into each session's execution reports, without gap or repeat. */
 final class ReportDispatcher {
+    private static final long REPLAY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final UnsafeBuffer eventBytes = new UnsafeBuffer();
     private final Event event = new Event();
     private final StreamPositionsEncoder positionsEncoder = new StreamPositionsEncoder();
@@ -134,7 +138,10 @@ final class ReportDispatcher {
         }
         if (live) {
             stream.state = ReportStream.State.LIVE;
+            stream.replayDeadlineNanos = Loop.NO_DEADLINE;
         } else {
+            stream.replayDeadlineNanos =
+                    Math.min(stream.replayDeadlineNanos, context.getNowNanos() + REPLAY_GRACE_NANOS);
             replays.addStream(stream);
         }
     }

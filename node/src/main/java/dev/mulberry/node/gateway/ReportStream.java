@@ -1,6 +1,7 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.runtime.Loop;
 
 /** One session's progress through one shard's events. A loop holds one per session and shard, so it is plain data. */
 final class ReportStream {
@@ -22,6 +23,9 @@ final class ReportStream {
     long confirmedPosition;
     /** {@link Cursor#countEvents} of the last cursor that the session was sent. */
     long announcedEventCount;
+
+    /** From this time the session's orders are refused, so that a replay that they outrun can finish. */
+    long replayDeadlineNanos = Loop.NO_DEADLINE;
 
     ReportStream(Session session) {
         this.session = session;

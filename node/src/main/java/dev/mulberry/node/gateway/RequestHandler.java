@@ -29,6 +29,8 @@ final class RequestHandler {
     private static final Rejection NOT_SUBSCRIBED =
             new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
     private static final Rejection OPERATOR_REQUEST = new Rejection(Reason.NOT_PERMITTED, "an operator cannot trade");
+    private static final Rejection REPLAY_PENDING =
+            new Rejection(Reason.OVERLOADED, "the session is still replaying earlier reports of this shard");
     private static final Rejection RATE_LIMIT =
             new Rejection(Reason.RATE_LIMIT, "the account has exceeded its limit of requests per second");
 
@@ -169,10 +171,9 @@ final class RequestHandler {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
         }
-        ShardChannel channel = channels.get(shardId);
-        Rejection rejection = checkLoad(channel, command);
+        Rejection rejection = checkLoad(shardId, command);
         if (rejection == null) {
-            channel.submitCommand(command);
+            channels.get(shardId).submitCommand(command);
         } else {
             context.rejectCommand(command, rejection);
         }
@@ -194,12 +195,15 @@ final class RequestHandler {
                 : UNKNOWN_SHARD;
     }
 
-    private @Nullable Rejection checkLoad(ShardChannel channel, PendingCommand command) {
+    private @Nullable Rejection checkLoad(int shardId, PendingCommand command) {
         Session session = command.getSession();
         if (command.cancel) {
             return AdmissionControl.admitsCancel(context.getCommandPool(), session)
                     ? null
                     : AdmissionControl.OVERLOADED;
+        }
+        if (command.arrivalNanos >= session.getStream(shardId).replayDeadlineNanos) {
+            return REPLAY_PENDING;
         }
         Account account = session.getAccount();
         if (account.maxRequestsPerSecond() != Account.UNLIMITED
@@ -207,6 +211,6 @@ final class RequestHandler {
                         .tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
             return RATE_LIMIT;
         }
-        return channel.admitsOrder(command.arrivalNanos) ? null : AdmissionControl.OVERLOADED;
+        return channels.get(shardId).admitsOrder(command.arrivalNanos) ? null : AdmissionControl.OVERLOADED;
     }
 }

@@ -29,6 +29,23 @@ class AdmissionTest extends VenueFixture {
     }
 
     @Test
+    void refusesOrdersUntilAReplayThatCannotKeepUpHasFinished() {
+        buyUnits(venue.connect("a3", "trader-2"), 1, 1);
+        trader.disconnect();
+        buyUnits(venue.connect("a3", "trader-1"), 1, 500);
+        leader.backgroundDelayMillis = 100;
+        FakeClient resumed = reconnect(trader, "a2", "trader-1");
+        for (int requestId = 501; requestId <= 6000; requestId++) {
+            resumed.buy(requestId, 0, 1);
+            venue.runMillis(1);
+        }
+        resumed.cancel(7000, 0, 6999);
+        venue.runMillis(5);
+        assertThat(resumed.getReportTypes().getLast()).isEqualTo(CANCEL_PENDING);
+        assertThat(resumed.reasons).containsOnly(Reason.OVERLOADED).hasSize(6001 - resumed.reports.size());
+    }
+
+    @Test
     void refusesNothingDuringAShortStall() {
         leader.committing = false;
         buyUnits(trader, 1, 200);

@@ -22,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -30,6 +31,7 @@ final class FakeLeader extends InMemoryLeader {
     boolean committing = true;
     boolean stamping = true;
     boolean shipping = true;
+    int backgroundDelayMillis = 1;
     int maxCommandsPerStep = Integer.MAX_VALUE;
 
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -101,7 +103,9 @@ final class FakeLeader extends InMemoryLeader {
 
     void runStep() {
         commitProposals();
-        executor.runPendingTasks();
+        if (TimeUnit.NANOSECONDS.toMillis(venue.getMonotonicNanos()) % backgroundDelayMillis == 0) {
+            executor.runPendingTasks();
+        }
         venue.meter.measureCall(() -> service.poll(venue.getMonotonicNanos()));
     }
 
