@@ -28,6 +28,11 @@ replicas at run time, and the question of how a wiped node learns which groups i
   suffix of half the log, its own bytes made the next checkpoint due at once: 11,000 checkpoints, a log that stayed full,
   and a vote that could never be written. The spacing now counts from the end of a checkpoint's records, and a vote is
   never refused.
+- **Repaired history was not synced (1 simulator seed in 20,000).** A replica reported that it had caught up as soon as the
+  fetched events were appended. The operator wiped the next disk, the first replica lost power, and the range was gone from
+  the site. Fetched events now count only when durable.
+- **A damaged snapshot stayed on disk** when the replica recovered from its log, so every later start counted as a lost
+  disk. Requesting a checkpoint left the same gap until it finished; the file is now deleted at start.
 - **Leader announcements counted as malformed.** They share a schema with state transfer. The simulator's coverage
   counts showed 1,300 "malformed" messages per seed on healthy nodes.
 

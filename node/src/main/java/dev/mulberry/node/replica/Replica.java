@@ -54,7 +54,6 @@ public final class Replica {
     private final TransferServer transferServer;
     private final RaftGroup raftGroup;
     private @Nullable SnapshotFetcher fetcher;
-    private boolean snapshotDamaged;
     private boolean leader;
     private boolean applyDeferred;
     private boolean raftServing;
@@ -219,11 +218,6 @@ public final class Replica {
     }
 
     void runMaintenance(boolean nodeHealthy) {
-        if (snapshotDamaged && raftGroup.getAppliedIndex() > 0) {
-            // The damaged file would make every later start count as a lost disk.
-            snapshotDamaged = false;
-            host.getCheckpointer().requestCheckpoint(this);
-        }
         boolean fit = nodeHealthy && history.isComplete() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
             fitToLead = fit;
@@ -291,7 +285,8 @@ public final class Replica {
         } catch (CorruptDataException error) {
             LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());
             incrementCounter("snapshots_damaged");
-            snapshotDamaged = true;
+            // The damaged file would make every later start count as a lost disk.
+            host.getStorage().getSnapshots().delete(group);
             return null;
         }
     }
