@@ -93,6 +93,17 @@ class CancelTest extends ThreeSiteFixture {
     }
 
     @Test
+    void amendThatWasCancelledInAdvanceIsRejected() {
+        offerEverywhere(a, 90);
+        b.cancel(DEALER, 3, 2);
+        venue.settle();
+
+        a.amend(2, 1, UNCHANGED, 200);
+
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REJECTED);
+    }
+
+    @Test
     void cancelWithoutAClockIsAcceptedAndLoggedBeforeTheNextFill() {
         offerEverywhere(a, 90);
         a.stamping = false;

@@ -23,6 +23,7 @@ public final class Books {
     private static final int ORDER_ROOT = LAYOUT.addInt();
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
 
+    private final StateStore store;
     private final KeyedRows rows;
     private final Table table;
 
@@ -30,6 +31,7 @@ public final class Books {
     private final RowQueue replenishedBooks;
 
     Books(StateStore store) {
+        this.store = store;
         rows = new KeyedRows(store, LAYOUT);
         table = rows.getTable();
         replenishedBooks = new RowQueue(store, 1);
@@ -89,7 +91,7 @@ public final class Books {
 
     /** Creates the trees of the waiting orders, whose roots are in the books' rows. */
     public Treaps createOrderTrees(Table orders, Treaps.Columns columns) {
-        return new Treaps(table, ORDER_ROOT, orders, columns);
+        return new Treaps(store, table, ORDER_ROOT, orders, columns);
     }
 
     public boolean hasReplenishedBook() {
@@ -110,7 +112,7 @@ public final class Books {
     }
 
     Treaps createPostingTrees(Table postings, Treaps.Columns columns) {
-        return new Treaps(table, POSTING_ROOT, postings, columns);
+        return new Treaps(store, table, POSTING_ROOT, postings, columns);
     }
 
     void addIssuedQuantity(int book, long delta) {

@@ -262,6 +262,10 @@ public final class Escrow {
     private void verifyAndIndex(int posting) {
         boolean offered = verifyAndWeigh(posting);
         postings.setWeights(posting, weights);
+        if (postings.getMinQuantity(posting) > 0) {
+            postings.getTrees()
+                    .setThreshold(posting, Math.min(postings.getMinQuantity(posting), getRemaining(posting)));
+        }
         if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
             postings.queueReview(posting);
         }

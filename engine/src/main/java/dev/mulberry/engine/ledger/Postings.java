@@ -82,7 +82,7 @@ public final class Postings extends RequestRows {
         reviewQueue = new RowQueue(store, 1);
     }
 
-    /** Returns the trees, numbered by book and keyed by (rank, priority timestamp), for reading. */
+    /** Returns the trees, by book. Keys are (rank, priority timestamp); a threshold is the smallest valid fill. */
     public Treaps getTrees() {
         return trees;
     }

@@ -14,7 +14,7 @@ import java.util.function.IntConsumer;
 
 /** Fills an order from this site's shares, best price first and oldest first, at each posting's price. */
 public final class Matcher {
-    /** The most postings that one search passes over because of their minimums. It bounds the time of a step. */
+    /** The most postings that one search examines in vain. Those whose minimum exceeds the order cost nothing. */
     public static final int MAX_SKIPPED_POSTINGS = 1024;
 
     private final Books books;
@@ -71,7 +71,7 @@ public final class Matcher {
             } else {
                 skippedCount++;
             }
-            posting = remaining > 0 ? trees.findNextWeighted(posting, Postings.WEIGHT_TRADABLE) : NO_ROW;
+            posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining) : NO_ROW;
         }
         return initialRemaining - remaining;
     }

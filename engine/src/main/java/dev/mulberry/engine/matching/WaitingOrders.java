@@ -98,6 +98,10 @@ public final class WaitingOrders extends RequestRows {
         return table.getInt(row, BOOK);
     }
 
+    public long getRemaining(int row) {
+        return table.get(row, REMAINING);
+    }
+
     public long getLimitRank(int row) {
         return -priorityTrees.getMajorKey(row);
     }

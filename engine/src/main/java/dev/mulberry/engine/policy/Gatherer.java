@@ -143,7 +143,7 @@ final class Gatherer {
             } else {
                 skippedCount++;
             }
-            posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
+            posting = trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining);
         }
         return order.getRemaining() - remaining >= order.getRequiredQuantity();
     }

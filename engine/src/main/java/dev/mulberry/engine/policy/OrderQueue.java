@@ -33,6 +33,9 @@ public final class OrderQueue {
     /** Resting orders poll on a common grid, so that they share entries. */
     private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
 
+    /** Prices are positive, so no posting has this rank. */
+    private static final long NO_RANK = 0;
+
     private final ShardState state;
     private final Postings postings;
     private final EventLog log;
@@ -154,19 +157,28 @@ public final class OrderQueue {
     private void matchWaitingOrders(int book) {
         int filledCount = 0;
         int skippedCount = 0;
+        long unfillableQuantity = 0;
         int row = orders.findBest(book);
-        while (skippedCount < MAX_ORDERS_PER_STEP && crossesBest(row, book, Postings.WEIGHT_TRADABLE)) {
+        long bestRank = findBestRank(book, Postings.WEIGHT_TRADABLE);
+        while (skippedCount < MAX_ORDERS_PER_STEP && reachesRank(row, bestRank)) {
             if (filledCount == MAX_ORDERS_PER_STEP) {
                 state.books().markReplenished(book);
                 return;
             }
             int next = orders.findNextInBook(row);
+            if (orders.getRemaining(row) <= unfillableQuantity) {
+                skippedCount++;
+                row = next;
+                continue;
+            }
             matchOrder(orders.load(row, waitingOrder));
+            bestRank = findBestRank(book, Postings.WEIGHT_TRADABLE);
             if (waitingOrder.getRemaining() == 0) {
                 orders.remove(row);
                 filledCount++;
             } else {
                 orders.saveProgress(row, waitingOrder);
+                unfillableQuantity = raiseUnfillableQuantity(unfillableQuantity, waitingOrder);
                 skippedCount++;
             }
             row = next;
@@ -175,21 +187,36 @@ public final class OrderQueue {
 
     private void gatherForRestingOrders(int book) {
         long quantityAhead = 0;
+        long unfillableQuantity = 0;
+        long bestRank = findBestRank(book, Postings.WEIGHT_OFFERED);
         int row = orders.findBest(book);
-        for (int count = 0; count < MAX_ORDERS_PER_STEP && crossesBest(row, book, Postings.WEIGHT_OFFERED); count++) {
-            orders.load(row, waitingOrder);
-            if (!orders.hasTimer(row)) {
-                gatherForRestingOrder(row, waitingOrder, quantityAhead, /* discounted= */ true);
+        for (int count = 0; count < MAX_ORDERS_PER_STEP && reachesRank(row, bestRank); count++) {
+            if (!orders.hasTimer(row) && orders.getRemaining(row) > unfillableQuantity) {
+                gatherForRestingOrder(row, orders.load(row, waitingOrder), quantityAhead, /* discounted= */ true);
+                if (!orders.hasTimer(row)) {
+                    unfillableQuantity = raiseUnfillableQuantity(unfillableQuantity, waitingOrder);
+                }
             }
-            quantityAhead += orders.hasTimer(row) ? waitingOrder.getRemaining() : 0;
+            quantityAhead += orders.hasTimer(row) ? orders.getRemaining(row) : 0;
             row = orders.findNextInBook(row);
         }
     }
 
-    /** Returns whether {@code row} is an order whose limit reaches the best posting that has {@code weight}. */
-    private boolean crossesBest(int row, int book, int weight) {
-        int posting = row == NO_ROW ? NO_ROW : postings.getTrees().findFirstWeighted(book, weight);
-        return posting != NO_ROW && postings.getRank(posting) <= orders.getLimitRank(row);
+    /** If an order without a minimum found nothing, no later order, whose limit is no better, finds more with less. */
+    private static long raiseUnfillableQuantity(long unfillableQuantity, Order unfilledOrder) {
+        return unfilledOrder.getRequiredQuantity() == 1
+                ? Math.max(unfillableQuantity, unfilledOrder.getRemaining())
+                : unfillableQuantity;
+    }
+
+    /** Returns the rank of the best posting that has {@code weight}, or {@link #NO_RANK}. */
+    private long findBestRank(int book, int weight) {
+        int posting = postings.getTrees().findFirstWeighted(book, weight);
+        return posting == NO_ROW ? NO_RANK : postings.getRank(posting);
+    }
+
+    private boolean reachesRank(int row, long rank) {
+        return row != NO_ROW && rank != NO_RANK && rank <= orders.getLimitRank(row);
     }
 
     private void fireTimer(int row) {
@@ -209,7 +236,7 @@ public final class OrderQueue {
 
     /** Whatever keeps a resting order from quota that exists can end without any change to its book, so it polls. */
     private void gatherForRestingOrder(int row, Order order, long quantityAhead, boolean discounted) {
-        if (!gatherIfObtainable(row, order, quantityAhead, discounted) && gatherer.isFillableVenueWide(order)) {
+        if (gatherer.isFillableVenueWide(order) && !gatherIfObtainable(row, order, quantityAhead, discounted)) {
             orders.setTimer(row, (state.clock().getShardTimeNanos() / POLL_INTERVAL_NANOS + 1) * POLL_INTERVAL_NANOS);
         }
     }

@@ -94,7 +94,7 @@ public final class QuotaMover {
             }
             missing -= moved;
             skippedCount += moved == 0 ? 1 : 0;
-            posting = trees.findNextWeighted(posting, localSite);
+            posting = trees.findNextEligible(posting, localSite, orderQuantity);
         }
         flush();
     }

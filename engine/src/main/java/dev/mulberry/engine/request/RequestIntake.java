@@ -202,10 +202,12 @@ public final class RequestIntake {
     private void runRequest(int templateId, boolean cancelledInAdvance) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
             lifecycle.getCancels().run(request);
+        } else if (cancelledInAdvance) {
+            request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().run(request);
         } else {
-            Reason reason = cancelledInAdvance ? Reason.TARGET_CLOSED : rules.checkTerms(request);
+            Reason reason = rules.checkTerms(request);
             if (reason != Reason.NONE) {
                 request.reject(log, reason);
             } else if (templateId == OrderCommandDecoder.TEMPLATE_ID) {

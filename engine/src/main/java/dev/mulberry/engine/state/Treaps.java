@@ -10,6 +10,9 @@ import java.util.Arrays;
  * <p>Each row has a few non-negative weights, and stores their sums over its subtree. That makes prefix sums, and
  * skipping any run of zero-weight rows, logarithmic. A row's heap priority is a hash of its number, so the shape is
  * deterministic and independent of the keys.
+ *
+ * <p>A row may also have a threshold, and a search can skip the rows whose threshold is too high. While no row has one,
+ * all subtree minimums are 0 and need no maintenance.
  */
 public final class Treaps {
     /** The consecutive columns that the trees occupy in each row. */
@@ -23,7 +26,13 @@ public final class Treaps {
     private static final int MAJOR_KEY = 1;
     private static final int CHILDREN = 2;
     private static final int PARENT = 3;
-    private static final int SUMS = 4;
+    private static final int THRESHOLDS = 4;
+    private static final int SUMS = 5;
+
+    /** The halves of {@link #THRESHOLDS}. */
+    private static final int OWN = 0;
+
+    private static final int SUBTREE_MINIMUM = 1;
 
     /** The halves of {@link #CHILDREN}. */
     private static final int LEFT = 0;
@@ -34,16 +43,18 @@ public final class Treaps {
     private final Table roots;
     private final int rootColumn;
     private final Table rows;
+    private final Scalar thresholdCount;
     private final int firstColumn;
     private final int weightCount;
     private final long[] weightChanges;
 
     public Treaps(StateStore store, Table rows, Columns columns) {
-        this(store.createTable(1), 0, rows, columns);
+        this(store, store.createTable(1), 0, rows, columns);
     }
 
     /** Keeps each tree's root in an int column of {@code roots}, which saves a cache miss if that row is read anyway. */
-    public Treaps(Table roots, int rootColumn, Table rows, Columns columns) {
+    public Treaps(StateStore store, Table roots, int rootColumn, Table rows, Columns columns) {
+        thresholdCount = store.createScalar();
         this.roots = roots;
         this.rootColumn = rootColumn;
         this.rows = rows;
@@ -74,6 +85,7 @@ public final class Treaps {
 
     /** Removes {@code row} and zeroes its weights. */
     public void remove(int tree, int row) {
+        setThreshold(row, 0);
         readWeights(row);
         addWeights(row, weightChanges, -1);
         unlinkWeightless(tree, row);
@@ -103,6 +115,16 @@ public final class Treaps {
             int start = rows.getOffset(node) + firstColumn;
             node = (int) page[start + PARENT];
             addToSums(page, start, changes, sign);
+        }
+    }
+
+    public void setThreshold(int row, long threshold) {
+        int encoded = encodeThreshold(threshold);
+        int oldEncoded = getThreshold(row, OWN);
+        if (encoded != oldEncoded) {
+            thresholdCount.add(Integer.signum(encoded) - (long) Integer.signum(oldEncoded));
+            rows.setInt(row, 2 * (firstColumn + THRESHOLDS) + OWN, encoded);
+            updateMinimums(row);
         }
     }
 
@@ -159,14 +181,70 @@ public final class Treaps {
     }
 
     public int findNextWeighted(int row, int weight) {
+        return findNextEligible(row, weight, Long.MAX_VALUE);
+    }
+
+    /**
+     * Like {@link #findNextWeighted}, but skips rows whose threshold is above {@code maxThreshold}. Thresholds keep 24
+     * significant bits, so the result's may still be slightly above it.
+     */
+    public int findNextEligible(int row, int weight, long maxThreshold) {
+        int encoded = encodeThreshold(maxThreshold);
         int node = row;
-        while (getSum(getRight(node), weight) == 0) {
+        int found = searchEligible(getRight(node), weight, encoded);
+        while (found == NO_ROW) {
             node = findFollowingAncestor(node);
-            if (node == NO_ROW || getWeight(node, weight) > 0) {
+            if (node == NO_ROW || isEligible(node, weight, encoded)) {
                 return node;
             }
+            found = searchEligible(getRight(node), weight, encoded);
         }
-        return searchByPrefixSum(getRight(node), weight, 0);
+        return found;
+    }
+
+    private int searchEligible(int subtree, int weight, int maxThreshold) {
+        if (getSum(subtree, weight) == 0 || getThreshold(subtree, SUBTREE_MINIMUM) > maxThreshold) {
+            return NO_ROW;
+        }
+        int found = searchEligible(getLeft(subtree), weight, maxThreshold);
+        if (found != NO_ROW) {
+            return found;
+        }
+        return isEligible(subtree, weight, maxThreshold)
+                ? subtree
+                : searchEligible(getRight(subtree), weight, maxThreshold);
+    }
+
+    private boolean isEligible(int row, int weight, int maxThreshold) {
+        return getThreshold(row, OWN) <= maxThreshold && getWeight(row, weight) > 0;
+    }
+
+    private void updateMinimums(int lowestRow) {
+        int node = lowestRow;
+        while (node != NO_ROW && updateMinimum(node)) {
+            node = getParent(node);
+        }
+    }
+
+    /** Recomputes a row's subtree minimum from its children, and returns whether it changed. */
+    private boolean updateMinimum(int row) {
+        int minimum = getThreshold(row, OWN);
+        for (int side = LEFT; side <= RIGHT; side++) {
+            int child = getChild(row, side);
+            minimum = child == NO_ROW ? minimum : Math.min(minimum, getThreshold(child, SUBTREE_MINIMUM));
+        }
+        boolean changed = minimum != getThreshold(row, SUBTREE_MINIMUM);
+        rows.setInt(row, 2 * (firstColumn + THRESHOLDS) + SUBTREE_MINIMUM, minimum);
+        return changed;
+    }
+
+    private int getThreshold(int row, int half) {
+        return rows.getInt(row, 2 * (firstColumn + THRESHOLDS) + half);
+    }
+
+    /** The bits of a non-negative float order as its value does. */
+    private static int encodeThreshold(long threshold) {
+        return Float.floatToIntBits((float) threshold);
     }
 
     private void insertWithWeights(int tree, int row, long majorKey, long minorKey, long[] weights) {
@@ -188,6 +266,10 @@ public final class Treaps {
         page[start + MINOR_KEY] = minorKey;
         addToSums(page, start, weights, 1);
         setChild(tree, parent, side, row);
+        if (thresholdCount.get() > 0) {
+            updateMinimum(row);
+            updateMinimums(parent);
+        }
         long priority = computePriority(row);
         while (getParent(row) != NO_ROW && priority > computePriority(getParent(row))) {
             rotateUp(tree, row);
@@ -200,8 +282,13 @@ public final class Treaps {
             rotateUp(tree, getChild(row, side));
         }
         replaceSubtree(tree, row, getLeft(row) != NO_ROW ? getLeft(row) : getRight(row));
+        if (thresholdCount.get() > 0) {
+            updateMinimums(getParent(row));
+        }
+        long[] page = rows.getWritablePage(row);
         int start = rows.getOffset(row) + firstColumn;
-        Arrays.fill(rows.getWritablePage(row), start + CHILDREN, start + SUMS + weightCount, 0);
+        page[start + CHILDREN] = NO_ROW;
+        Arrays.fill(page, start + SUMS, start + SUMS + weightCount, 0);
     }
 
     /** Reads the row's own weights into {@link #weightChanges}. */
@@ -278,6 +365,10 @@ public final class Treaps {
         replaceSubtree(tree, parent, row);
         setChild(tree, parent, side, innerChild);
         setChild(tree, row, RIGHT - side, parent);
+        if (thresholdCount.get() > 0) {
+            updateMinimum(parent);
+            updateMinimum(row);
+        }
     }
 
     private void replaceSubtree(int tree, int oldRoot, int newRoot) {
