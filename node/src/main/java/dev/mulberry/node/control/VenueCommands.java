@@ -122,7 +122,10 @@ final class VenueCommands {
             throw new CommandException(
                     "site " + NodeId.formatSiteName(site) + " is active; retire it before joining a replacement");
         }
-        int incarnation = current.incarnation() + (current.retired() ? 1 : 0);
+        if (!current.retired()) {
+            return "site " + NodeId.formatSiteName(site) + " is already active as incarnation " + current.incarnation() + "; nothing changed";
+        }
+        int incarnation = current.incarnation() + 1;
         changes.setSiteState(site, new SiteState(incarnation, false));
         return "site " + NodeId.formatSiteName(site) + " joins as incarnation " + incarnation;
     }

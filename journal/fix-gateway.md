@@ -1,0 +1,33 @@
+# A FIX gateway that can crash
+
+## Problem
+
+A FIX session has its own sequence numbers, sent messages and order state, beside the venue's report cursor. If a crash leaves
+these out of step, the client misses a fill, gets one twice, or has an order placed twice.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| QuickFIX/J's file store, and a cursor file | Two stores cannot commit together, and the file store syncs each message by itself |
+| Our own journal of inputs, replayed at start | It needs compaction, indexes and torn-write recovery: a second storage engine |
+| **One SQLite transaction for everything, with all output held until its commit** | Chosen |
+
+QuickFIX/J runs only the session protocol, on our Netty event loop. Its own acceptor runs timers and messages on different
+threads, which leaves no point at which to commit. It also resets the store on a Logon with ResetSeqNumFlag *before* it asks
+the application for the credentials, so anyone could wipe a session's resend store. We authenticate at the venue first. This
+also removed MINA from the distribution.
+
+The price is two more fsyncs on the way to a fill, one in each direction. The first could go if the request id were derived from
+the ClOrdID, but ids must rise and ClOrdIDs are arbitrary text.
+
+An order whose outcome is unknown is settled by cancelling it. The venue either reports its fills first or guarantees that it
+never runs, so FIX needs no "unknown" state.
+
+## What went wrong
+
+- After a crash both sides can have a sequence gap. Philadelphia discards a ResendRequest that is itself out of sequence, and
+  the gateway then waited for ever. We tried QuickFIX/J's redundant resend requests. All 8 crash runs then ended in a
+  disconnect, so we went back to the standard behaviour. Such a client has to log on once more after it has closed its own gap.
+- We limited the age of orders that the *gateway* resends and forgot those that the *client* resends. The audit found that an
+  order lost with its connection would be placed hours later at its old price. OrigSendingTime is now checked.
