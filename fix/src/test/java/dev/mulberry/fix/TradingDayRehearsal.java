@@ -86,6 +86,7 @@ class TradingDayRehearsal {
 
     private void applyFaults() throws Exception {
         restartNode("b2");
+        venue.getCluster().waitUntilReady(Duration.ofMinutes(2));
         for (NodeConfiguration node : venue.getCluster().getConfiguration().nodes()) {
             runCommand("node", "drain", node.getName());
             restartNode(node.getName());
@@ -93,10 +94,9 @@ class TradingDayRehearsal {
         }
     }
 
-    private void restartNode(String name) throws InterruptedException {
+    private void restartNode(String name) {
         venue.getCluster().applyFault(Fault.parse("kill", name, ""));
         venue.getCluster().applyFault(Fault.parse("restart", name, ""));
-        venue.getCluster().waitUntilReady(Duration.ofMinutes(2));
     }
 
     private int buyUntilFaultsEnd(FixClient trader, String bond) throws IOException {

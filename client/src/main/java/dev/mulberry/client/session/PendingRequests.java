@@ -143,7 +143,10 @@ final class PendingRequests {
         if (appliesToEveryCopy(reason)) {
             entry.uncertain = false;
         }
-        boolean retry = Protocol.isTransient(reason) && (entry.uncertain || entry.request.isCancel());
+        entry.uncertain |= reason == Reason.OUTCOME_UNKNOWN;
+        boolean retry = entry.request.isCancel()
+                ? Protocol.isTransient(reason) || reason == Reason.OUTCOME_UNKNOWN
+                : Protocol.isTransient(reason) && entry.uncertain;
         if (retry) {
             rejectedEntries.add(entry);
         } else {

@@ -57,7 +57,11 @@ public final class SessionOptions {
         return copyWith(copy -> copy.heartbeatInterval = requireMillis("heartbeatInterval", interval));
     }
 
-    /** Sets how long a node that owes an answer may be silent. Use at least four round trips. Default: 200 ms. */
+    /**
+     * Sets how long a node that owes an answer may be silent. Use at least four round trips. Default: 200 ms.
+     * 60 ms halves the cost of a node failure at a site with spare capacity, but prolongs an overload; see
+     * journal/client-failover.md.
+     */
     public SessionOptions withFailoverTimeout(Duration timeout) {
         return copyWith(copy -> copy.failoverTimeout = requireMillis("failoverTimeout", timeout));
     }

@@ -143,4 +143,14 @@ class RetryTest extends SessionFixture {
 
         assertThat(site.getActive().requestIds).containsExactly(3L, 5L);
     }
+
+    @Test
+    void aCancelWhoseOutcomeIsUnknownIsSentAgain() {
+        sendRequest(new Cancel(2, BOND, 1));
+        site.getActive().sendRejection(2, Reason.OUTCOME_UNKNOWN);
+        advanceMillis(110);
+
+        assertThat(site.getActive().requestIds).containsExactly(2L, 2L);
+        assertEvents();
+    }
 }

@@ -123,7 +123,8 @@ final class VenueCommands {
                     "site " + NodeId.formatSiteName(site) + " is active; retire it before joining a replacement");
         }
         if (!current.retired()) {
-            return "site " + NodeId.formatSiteName(site) + " is already active as incarnation " + current.incarnation() + "; nothing changed";
+            return "site " + NodeId.formatSiteName(site) + " is already active as incarnation " + current.incarnation()
+                    + "; nothing changed";
         }
         int incarnation = current.incarnation() + 1;
         changes.setSiteState(site, new SiteState(incarnation, false));

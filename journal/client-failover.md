@@ -1,0 +1,51 @@
+# Moving a thousand sessions off a failed node
+
+## Problem
+
+Each node serves about 1,000 sessions. The targets for a request in flight are 150 ms if its node is killed and 400 ms if it
+hangs.
+
+## Measurements
+
+One site of three nodes on a shared 32-core host that other jobs were also using, 3,000 sessions on two client threads, and
+15,000 IOC orders/s on an empty book. Each figure is one run: the worst latency of any request of a session that moved.
+
+| Configuration | Kill, ms | Pause, ms |
+|---|---|---|
+| Reconnect with a TLS handshake, timeout 200 ms | 599 | 524 |
+| Standby connection, timeout 200 ms (the default) | 334, 356 | 314, 1,130 |
+| Standby connection, timeout 60 ms | 167 | 114 |
+
+Earlier runs without scheduling priority gave 1,123 and 921 for the first row, and 644 and 1,141 for the second.
+
+The standby saves 200 to 250 ms. It costs a second socket and one heartbeat every 10 s.
+
+**Wrong guess:** we expected a kill to be the easy case, because its sockets reset. The first session moved after more than
+200 ms, and most moved on the timeout before their reset came. The killed process took over 700 ms to exit. A kill is a pause,
+and the timeout decides both.
+
+The default still misses the kill target, on purpose. With the host saturated at 150,000 orders/s and a node killed, 60 ms gave a
+fill p99 of 1,111 ms against 713 ms (one run each). Every failover costs the site a report replay, so failing over on slowness
+feeds the slowness. We had seen that keep a cluster overloaded at 200 ms too. Hence three rules: a session moves only if the
+standby answered during the silence; a slow heartbeat on either connection raises the timeout to eight round trips; and each
+failover raises it fourfold.
+
+## A livelock in the client
+
+The session scanned all unanswered requests every 100 ms. At three times capacity it had 300,000, the scans took longer than their
+interval, and it stopped reading answers. Rejected requests now have their own list, and the expiry scan starts only after a
+whole timeout.
+
+## Sending straight to the shard's leader
+
+Three 4-core VMs and a client VM, 30 sessions, 20,000 IOC orders/s on an empty book, six alternating pairs of runs. "Direct" gave
+each order to a session on its shard's leader, found with `getShardLeaders`.
+
+| Route | p50, ms | p99, ms |
+|---|---|---|
+| Any node | 11.3, 12.4, 12.9, 14.3, 21.1, 14.4 | 32.9, 24.5, 25.3, 30.6, 59.9, 33.5 |
+| Direct | 7.7, 9.4, 10.4, 8.7, 12.9, 10.0 | 18.6, 21.9, 22.5, 19.4, 45.8, 34.7 |
+
+On that slow network the median falls by 20 to 40%. The library does not route by itself: every account would need an active
+connection and a report stream on every node. An application with few accounts can open one session per node. Each of them then
+receives all of the account's reports, so it must book from one only.
