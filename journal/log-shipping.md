@@ -38,10 +38,15 @@ is refused.
 
 Eight gives 600 s / 7 = 86 s for ten minutes. A floor of 4,000 events/s per log keeps a quiet venue from waiting that long.
 
+Eight is only the ceiling. At a fixed eight, a real ten-minute cut on six-core machines made the sites refuse a million
+requests ([vm-fault-tests.md](vm-fault-tests.md)). Each shard now lowers its speed, down to 1.5, while its commit latency is
+more than twice the normal one.
+
 The two sites that stayed connected must not drift apart while they import the third's backlog, since each one's new
-events depend on what it has imported. Each stays within what the other has *received*, and ignores its pace for events
-that a recent event of the other depends on. The first rule must be off when the other site has no link of its own: it
-then receives only what this one has committed, and both would wait forever.
+events depend on what it has imported. They use the lower of their two speeds, each stays within one heartbeat and round
+trip of what the other has committed, and each ignores its pace for events that the other's events depend on. The second
+rule must be off when the other site has no link of its own: it then receives only what this one has committed, and both
+would wait forever.
 
 ## Mistakes
 
@@ -60,3 +65,11 @@ then receives only what this one has committed, and both would wait forever.
 - **The relay came too late.** On real machines, confirmations between a and b took up to 1.2 s at the moment c was cut off.
   One of them had a few more of c's events, so the other could import nothing from it until the 1 s timeout turned the relay
   on. The virtual network had always cut both links at the same event. The relay now starts after one missed heartbeat.
+- **"More than a second behind" does not identify the site that was cut off.** The rules for staying in step were off for
+  such a site. One stall of a second between the two connected sites therefore turned them off for the rest of the
+  catch-up. They now follow the engine's reachability.
+
+## Checking the tests
+
+Eight rules of the clock and shipping code were removed one at a time. The tests noticed six. The two that they missed were
+both rules for staying in step, and writing tests for them exposed the last mistake above.
