@@ -84,7 +84,8 @@ final class SiteMembership {
                     shard.getShardId(),
                     incarnation);
             proposeCommand(commands.writeRetireSite(localSite, incarnation));
-        } else if (!view.retired()) {
+        } else if (!view.retired() && view.log().committedIndex() <= view.predecessorCutoffIndex()) {
+            // An incarnation that has logged events is a lost one whose retirement the peer has yet to apply.
             proposeCommand(commands.writeJoinSite(localSite, view.incarnation()));
         }
     }

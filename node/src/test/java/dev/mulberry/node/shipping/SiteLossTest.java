@@ -122,13 +122,15 @@ class SiteLossTest {
 
     @Test
     void replacementThatStartsBeforeTheRetirementWaitsAndThenJoins() {
-        sites.restartSite(C, List.of());
-        sites.runLoad(2_000, 1);
-        sites.orderSiteState(C, new SiteState(1, false));
-        sites.advanceMillis(4_000);
+        for (int incarnation = 1; incarnation <= 2; incarnation++) {
+            sites.restartSite(C, List.of());
+            sites.runLoad(2_000, 1);
+            sites.orderSiteState(C, new SiteState(incarnation, false));
+            sites.advanceMillis(4_000);
 
-        assertThat(sites.getEngine(C).getIncarnation(C)).isEqualTo(1);
-        assertThat(tryFill(C)).isTrue();
+            assertThat(sites.getEngine(C).getIncarnation(C)).isEqualTo(incarnation);
+            assertThat(tryFill(C)).isTrue();
+        }
     }
 
     @Test
