@@ -19,7 +19,7 @@ serializing a snapshot on the loop, rehashing a table and scanning a shard.
   above the account's highest is new without a search. A chain per account would make a retry scan an eighth of the
   table when there are 8 accounts.
 
-A posting's row is 232 bytes, and its index adds 8. A remembered request takes 32.
+A posting's row is 240 bytes, and its index adds 8. A remembered request takes 32.
 
 ## Measurements
 
@@ -70,3 +70,11 @@ but the ratios held to a few points over nine runs.
 Together the kept changes gain 12 to 16%, far short of the 1.5 µs that we aimed for. Page size matters more: side by
 side, G1 or the parallel collector with transparent huge pages took 17 to 25% less than ZGC, which got no huge pages on
 this host. We did not separate the collectors' barriers from the page size.
+
+## Minimums
+
+The benchmark's workloads missed one case. With 10% of a hot book's postings carrying a minimum and 2% of its orders
+resting, small orders pile up behind postings that they cannot fill, and every review walked each order past each posting.
+Three engines did not finish 360,000 such requests in 100 s. Each tree node now also holds the smallest valid fill in its
+subtree, and an order is skipped when a larger one with a better limit has just failed. The same load takes 5.3 µs per
+request and site.

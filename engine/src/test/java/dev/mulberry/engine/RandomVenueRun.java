@@ -235,9 +235,16 @@ final class RandomVenueRun {
         }
     }
 
+    private boolean hasDeadline() {
+        return getLiveSites().stream().anyMatch(site -> site.engine.getNextDeadlineNanos() != ShardEngine.NO_DEADLINE);
+    }
+
+    /** Waits for the timers too, except under the static policy, whose resting orders poll without end. */
     private void awaitSilence() {
+        boolean mustReachNoDeadline =
+                getLiveSites().getFirst().engine.getPolicySettings().policy() != PolicyKind.STATIC;
         int eventCount = -1;
-        for (int round = 0; eventCount < createdEvents.size(); round++) {
+        for (int round = 0; eventCount < createdEvents.size() || (mustReachNoDeadline && hasDeadline()); round++) {
             assertThat(round)
                     .as("rounds before an idle venue falls silent; last event %s", createdEvents.getLast())
                     .isLessThan(40);

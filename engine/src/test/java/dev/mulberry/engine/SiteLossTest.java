@@ -47,6 +47,17 @@ class SiteLossTest extends ThreeSiteFixture {
     }
 
     @Test
+    void earlyCancelThatWasLostWithItsSiteStrandsNoQuota() {
+        offerEverywhere(a, 90);
+        venue.setIsolated(2, true);
+        b.commit(b.commands.writeEarlyCancel(DEALER, 2, INSTRUMENT, 1));
+
+        retireSite(c, a);
+
+        assertThat(b.buyLocally(3, 30)).isEqualTo(30);
+    }
+
+    @Test
     void scenario26ReplacementWithASlowClockStampsAfterTheStableHistory() {
         offerEverywhere(c, 90);
         venue.setIsolated(2, true);

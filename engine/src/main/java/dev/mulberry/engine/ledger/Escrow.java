@@ -135,6 +135,7 @@ public final class Escrow {
 
     /** Stops local fills without an event, which is always safe. */
     public void stopFilling(int posting) {
+        applyTransitions(posting);
         setFlag(posting, Postings.FLAG_STOPPED, true);
     }
 
@@ -147,6 +148,10 @@ public final class Escrow {
         for (int transition = seenCount; transition < transitions.getCount(); transition++) {
             int site = transitions.getSite(transition);
             divideReserve(posting, site);
+            if (transitions.isClosure(transition)) {
+                // An early cancel may have been lost with its site. One that was not is sent or logged again.
+                postings.setFlag(posting, Postings.FLAG_STOPPED, false);
+            }
             if (transitions.isClosure(transition) && getShare(posting, site) > 0) {
                 moveBalance(posting, SHARES + site, IN_DOUBT, getShare(posting, site));
                 postings.setFlag(posting, Postings.FLAG_DOUBT_UNREPORTED, true);

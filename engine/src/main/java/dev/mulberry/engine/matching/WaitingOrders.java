@@ -29,6 +29,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int PREVIOUS_OF_ACCOUNT = LAYOUT.addInt();
     private static final int NEXT_OF_ACCOUNT = LAYOUT.addInt();
     private static final int TIMER_SET = LAYOUT.addInt();
+    private static final int REQUESTS_SINCE_FILL = LAYOUT.addInt();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -77,8 +78,17 @@ public final class WaitingOrders extends RequestRows {
     }
 
     public void saveProgress(int row, Order order) {
+        if (order.getFilled() > table.get(row, FILLED)) {
+            table.setInt(row, REQUESTS_SINCE_FILL, 0);
+        }
         table.set(row, FILLED, order.getFilled());
         setRemaining(row, order.getRemaining());
+    }
+
+    /** Counts a quota request, and returns how many the order had sent before it since its last fill. */
+    public int countRequest(int row) {
+        table.addInt(row, REQUESTS_SINCE_FILL, 1);
+        return table.getInt(row, REQUESTS_SINCE_FILL) - 1;
     }
 
     public void remove(int row) {

@@ -36,6 +36,11 @@ public final class OrderQueue {
     /** Prices are positive, so no posting has this rank. */
     private static final long NO_RANK = 0;
 
+    /** After this many retries without a fill, each further one doubles the interval, up to about 5 s. */
+    private static final int PROMPT_RETRY_COUNT = 4;
+
+    private static final int MAX_RETRY_DOUBLINGS = 6;
+
     private final ShardState state;
     private final Postings postings;
     private final EventLog log;
@@ -252,7 +257,9 @@ public final class OrderQueue {
 
     private void sendRequest(int row, Order order) {
         gatherer.sendRequest(order, orders.getTimestamp(row));
-        orders.setTimer(row, Math.min(orders.getExpiryNanos(row), state.clock().getShardTimeNanos() + getRetryNanos()));
+        int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
+        long retryNanos = state.clock().getShardTimeNanos() + (getRetryNanos() << doublingCount);
+        orders.setTimer(row, Math.min(orders.getExpiryNanos(row), retryNanos));
     }
 
     private long getRetryNanos() {
