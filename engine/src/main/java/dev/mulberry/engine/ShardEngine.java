@@ -201,6 +201,16 @@ public final class ShardEngine {
         return queries.getPostingQuotas(instrumentId, skipCount, maxCount);
     }
 
+    /**
+     * Adds to {@code quotas} the instrument's postings among {@code maxRowCount} rows from {@code cursor}, which starts at 0. A
+     * posting keeps its row, on every replica, so a scan finds each one that stays live exactly once.
+     *
+     * @return the next cursor, or 0 at the end
+     */
+    public int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
+        return queries.scanPostingQuotas(instrumentId, cursor, maxRowCount, quotas);
+    }
+
     /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */
     public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {
         return state.requests().findFirstEventIndex(accountId, requestId, instrumentId);

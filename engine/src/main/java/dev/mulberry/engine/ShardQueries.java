@@ -67,6 +67,15 @@ final class ShardQueries {
         return quotas;
     }
 
+    int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
+        Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
+        int lastRow = (int) Math.min(postings.getLastRow(), (long) cursor + maxRowCount);
+        IntStream.rangeClosed(cursor + 1, lastRow)
+                .filter(row -> postings.isLive(row) && postings.getInstrumentId(row) == instrumentId)
+                .forEach(row -> quotas.add(describePosting(row, inFlight.getOrDefault(row, new long[MAX_SITE_COUNT]))));
+        return lastRow == postings.getLastRow() ? 0 : lastRow;
+    }
+
     int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {
         PendingRequests pending = state.pending();
         int lastRow = (int) Math.min(pending.getLastRow(), (long) cursor + maxRowCount);

@@ -1,6 +1,7 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.BookLevel;
+import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.feed.codec.QueryDecoder;
 import dev.mulberry.node.shard.Shard;
@@ -12,23 +13,24 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers client queries. The gateway has already checked their arguments, permissions and cursors. */
 final class QueryServer {
+    private static final int QUOTA_ROWS_PER_STEP = 1024;
 
     private final Shard shard;
     private final MergedHistory history;
-    private final QuotaReads quotaReads;
 
     QueryServer(Shard shard, MergedHistory history) {
         this.shard = shard;
         this.history = history;
-        quotaReads = new QuotaReads(history);
     }
 
     void onQuery(int gatewayAddress, QueryDecoder query) {
@@ -47,7 +49,7 @@ final class QueryServer {
     private void dispatchQuery(QueryStep step, Frame frame) {
         switch (frame.getTemplateId()) {
             case BookQueryDecoder.TEMPLATE_ID -> sendBook(step, frame.decode(new BookQueryDecoder()));
-            case QuotaQueryDecoder.TEMPLATE_ID -> quotaReads.sendPage(step, frame.decode(new QuotaQueryDecoder()));
+            case QuotaQueryDecoder.TEMPLATE_ID -> sendQuota(step, frame.decode(new QuotaQueryDecoder()));
             case RequestStatusQueryDecoder.TEMPLATE_ID ->
                 new RequestStatusRead(history, step, frame.decode(new RequestStatusQueryDecoder())).start();
             case HistoryQueryDecoder.TEMPLATE_ID ->
@@ -82,5 +84,46 @@ final class QueryServer {
                 .localQuantity(level.localQuantity())
                 .venueQuantity(level.venueQuantity())
                 .postingCount(level.postingCount());
+    }
+
+    /** The continuation holds the engine's row cursor. */
+    private void sendQuota(QueryStep step, QuotaQueryDecoder query) {
+        List<PostingQuota> page = new ArrayList<>();
+        int nextRow = shard.getEngine()
+                .scanPostingQuotas(
+                        query.instrumentId(), (int) step.continuation().get(0), QUOTA_ROWS_PER_STEP, page);
+        List<PostingQuota> visible = page.stream()
+                .filter(quota -> step.maySeeAccount(quota.accountId()))
+                .toList();
+        boolean last = nextRow == 0;
+        FrameWriter frames = new FrameWriter();
+        QuotaEncoder encoder = frames.beginFrame(new QuotaEncoder())
+                .queryId(query.queryId())
+                .instrumentId(query.instrumentId())
+                .last(Protocol.encodeBoolean(last));
+        history.getEnd().writeTo(encoder::putCursor);
+        QuotaEncoder.PostingsEncoder postings = encoder.postingsCount(visible.size());
+        visible.forEach(quota -> writeQuota(postings.next(), quota));
+        frames.endFrame(encoder);
+        step.sendPart(frames, last, new Cursor().set(0, nextRow));
+    }
+
+    private static void writeQuota(QuotaEncoder.PostingsEncoder encoder, PostingQuota quota) {
+        encoder.accountId(quota.accountId())
+                .requestId(quota.requestId())
+                .homeSite((short) quota.homeSite())
+                .side(quota.side())
+                .state(quota.state())
+                .price(quota.price())
+                .issued(quota.issued())
+                .filled(quota.filled())
+                .retired(quota.retired())
+                .inFlight(quota.inFlight())
+                .inDoubt(quota.inDoubt())
+                .stranded(quota.stranded());
+        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+            encoder.shares(site, quota.shares().get(site))
+                    .reserves(site, quota.reserves().get(site));
+        }
     }
 }

@@ -170,7 +170,7 @@ class QueryTest extends VenueFixture {
             return requestIds;
         });
         assertThat(pages)
-                .hasSize(3)
+                .hasSize(2)
                 .flatMap(page -> page)
                 .isEqualTo(LongStream.rangeClosed(1, 1200).boxed().toList());
     }
