@@ -13,12 +13,17 @@ final class StoredLog {
     /** Bounds the time for which one read delays the tasks behind it. */
     private static final int MAX_DECODED_BLOCKS_PER_READ = 16;
 
+    private record DecodedBlock(BlockHeader header, EventBatch events) {}
+
     private final SegmentDirectory directory;
     private final List<Segment> segments;
     private final int segmentBytes;
     private LogPosition lastPosition;
     /** The last segment, open only while it has unsynced blocks. */
     private @Nullable StorageFile unsyncedFile;
+
+    /** A page usually ends inside a block, and the next page starts there. */
+    private @Nullable DecodedBlock lastDecodedBlock;
 
     StoredLog(SegmentDirectory directory, HistorySettings settings, LogPosition expected) throws IOException {
         this.directory = directory;
@@ -105,7 +110,7 @@ final class StoredLog {
                 || segment.timestampBound() < page.getQuery().minTimestamp();
     }
 
-    private static void scanBlocks(BlockCursor cursor, long lastIndex, HistoryPage page) throws IOException {
+    private void scanBlocks(BlockCursor cursor, long lastIndex, HistoryPage page) throws IOException {
         HistoryQuery query = page.getQuery();
         boolean hasKeys = !query.accounts().isEmpty() || query.instrument() != NO_KEY;
         int decodedCount = 0;
@@ -116,13 +121,20 @@ final class StoredLog {
             if (header.last().index() >= page.getNextIndex()
                     && header.lastTimestamp() >= query.minTimestamp()
                     && (!hasKeys || cursor.readFilter(header).mayMatch(query))) {
-                page.scanBlock(cursor.readEvents(header));
+                page.scanBlock(readEvents(cursor, header));
                 decodedCount++;
             } else {
                 page.skipThrough(header.last().index());
             }
             cursor.advance(header);
         }
+    }
+
+    private EventBatch readEvents(BlockCursor cursor, BlockHeader header) throws IOException {
+        if (lastDecodedBlock == null || !lastDecodedBlock.header.equals(header)) {
+            lastDecodedBlock = new DecodedBlock(header, cursor.readEvents(header));
+        }
+        return lastDecodedBlock.events;
     }
 
     private StorageFile getWritableFile() throws IOException {

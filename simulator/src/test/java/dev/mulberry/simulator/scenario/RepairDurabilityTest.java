@@ -1,0 +1,40 @@
+package dev.mulberry.simulator.scenario;
+
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once a repaired node reports ready, the operator may replace the next disk, so the repair must be durable by then. */
+class RepairDurabilityTest {
+    private final Simulation simulation = Simulation.start(ClusterSettings.DEFAULT.withNodeCounts(3));
+    private final SimulatedNode repaired = simulation.getNode("a3");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"history/", "snapshots/"})
+    void repairedNodeAloneCanRebuildTheOthersAfterAPowerLoss(String damagedDirectory) {
+        SimulatedClient dealer = simulation.connectDealer("a");
+        while (!simulation.getNodes("a").stream()
+                .allMatch(node -> node.getDisk().exists("snapshots/0.snapshot"))) {
+            simulation.awaitOutcome(dealer.offer(10));
+        }
+        damageFiles(repaired, damagedDirectory);
+        repaired.start();
+        simulation.runUntil(
+                "the repaired node is ready", () -> repaired.getNode().isReady());
+
+        repaired.cutPower();
+        simulation.getNode("a1").replaceDisk(new MemoryFileSystem());
+        damageFiles(simulation.getNode("a2"), "history/");
+
+        simulation.healAndVerify();
+    }
+
+    private static void damageFiles(SimulatedNode node, String directory) {
+        node.kill();
+        node.getDisk().listPaths(directory).forEach(path -> node.getDisk().flipBit(path, 0));
+    }
+}
