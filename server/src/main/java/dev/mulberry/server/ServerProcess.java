@@ -125,6 +125,7 @@ public final class ServerProcess {
             WarmUp.runWarmUp(maxDuration, configuration.dataDirectory().resolve("warm-up"), timeSource);
         }
         // Only now, so that the warm-up and its compilation can use every CPU.
+        Posix.lowerCompilerPriority();
         server.getLoops().assignCpus(configuration.cpus());
         server.getNode().getContext().setWarmingUp(false);
     }

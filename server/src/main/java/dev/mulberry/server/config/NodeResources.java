@@ -22,10 +22,6 @@ public record NodeResources(
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
 
-    /** Shenandoah has short pauses, like ZGC, and also compressed pointers and huge pages (journal/jvm-options.md). */
-    private static final List<String> SHENANDOAH_OPTIONS =
-            List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions", "-XX:ShenandoahControlIntervalMin=10");
-
     static int getDefaultShardLoopCount(int coreCount) {
         return Math.clamp(coreCount / 2, 1, MAX_LOOP_COUNT);
     }
@@ -60,16 +56,13 @@ public record NodeResources(
             // A concurrent collector and the optimizing compiler would compete with the loops for the only core.
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
+            // journal/jvm-options.md compares the collectors.
+            options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive"));
             options.addAll(
                     List.of("-Xms" + heapMebibytes + "m", "-XX:+AlwaysPreTouch", "-XX:+UseCompactObjectHeaders"));
             if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
                 options.add("-XX:+UseTransparentHugePages");
             }
-            // Oracle builds its JDK without Shenandoah.
-            options.addAll(
-                    System.getProperty("java.vendor").startsWith("Oracle")
-                            ? List.of("-XX:+UseZGC")
-                            : SHENANDOAH_OPTIONS);
         }
         options.addAll(extraJvmOptions);
         return options;

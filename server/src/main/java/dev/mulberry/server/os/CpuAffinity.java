@@ -4,14 +4,12 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 
 /** Restricts threads to CPUs, on Linux. A new thread or process inherits the CPUs of the thread that starts it. */
 public final class CpuAffinity {
@@ -41,9 +39,7 @@ public final class CpuAffinity {
 
     /** Applies {@link #restrictCurrentThread} to every thread of the process, the JVM's own included. */
     public static void restrictAllThreads(List<Integer> cpus) {
-        for (String threadId : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
-            restrictThread(Integer.parseInt(threadId), cpus);
-        }
+        Posix.listThreadIds().forEach(threadId -> restrictThread(threadId, cpus));
     }
 
     private static boolean restrictThread(int threadId, List<Integer> cpus) {

@@ -8,12 +8,18 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /** Calls into the C library. */
 public final class Posix {
     /** Gives a thread about a tenth of the weight of a loop when both need the same core. */
     private static final int BACKGROUND_NICE_INCREMENT = 10;
+
+    private static final int PRIO_PROCESS = 0;
+    private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
 
     private Posix() {}
 
@@ -44,8 +50,39 @@ public final class Posix {
         };
     }
 
+    /** Makes the JIT compiler yield to the log writer, with which it shares CPUs. */
+    public static void lowerCompilerPriority() {
+        for (int threadId : listThreadIds()) {
+            if (readThreadName(threadId).contains(" CompilerThre")) {
+                callFunction(
+                        "setpriority",
+                        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                        PRIO_PROCESS,
+                        threadId,
+                        BACKGROUND_NICE_INCREMENT);
+            }
+        }
+    }
+
+    /** Returns the ids of this process's threads on Linux, and none elsewhere. */
+    static List<Integer> listThreadIds() {
+        String[] names = THREADS_DIRECTORY.toFile().list();
+        return names == null
+                ? List.of()
+                : Arrays.stream(names).map(Integer::valueOf).toList();
+    }
+
     static boolean isLinux() {
         return "Linux".equals(System.getProperty("os.name"));
+    }
+
+    /** Returns the first 15 characters of the name, or none if the thread has ended. */
+    private static String readThreadName(int threadId) {
+        try {
+            return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/comm"));
+        } catch (IOException _) {
+            return "";
+        }
     }
 
     static int callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {

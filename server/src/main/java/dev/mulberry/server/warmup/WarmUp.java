@@ -29,8 +29,8 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** The warm-up ends after an interval with less compilation than this. */
-    private static final long SETTLED_COMPILATION_MILLIS = 150;
+    /** The warm-up ends after two such intervals in a row. One can be a long compilation that is not counted yet. */
+    private static final long SETTLED_COMPILATION_MILLIS = 50;
 
     /** Direct buffers are freed by another thread after the collection. */
     private static final Duration CLEANER_DELAY = Duration.ofMillis(300);
@@ -89,12 +89,13 @@ public final class WarmUp {
         try (WarmUpTraffic traffic = new WarmUpTraffic(configuration)) {
             cluster.startNodes(timeSource);
             traffic.openSessions(cluster::getClientAddresses);
-            long previousMillis;
+            int settledIntervalCount = 0;
             do {
-                previousMillis = compiler.getTotalCompilationTime();
+                long previousMillis = compiler.getTotalCompilationTime();
                 traffic.sendRequests(INTERVAL);
-            } while (compiler.getTotalCompilationTime() - previousMillis > SETTLED_COMPILATION_MILLIS
-                    && System.nanoTime() - deadlineNanos < 0);
+                boolean settled = compiler.getTotalCompilationTime() - previousMillis < SETTLED_COMPILATION_MILLIS;
+                settledIntervalCount = settled ? settledIntervalCount + 1 : 0;
+            } while (settledIntervalCount < 2 && System.nanoTime() - deadlineNanos < 0);
             return traffic.getReportCount();
         } finally {
             cluster.stopNodes();

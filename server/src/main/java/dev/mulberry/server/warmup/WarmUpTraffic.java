@@ -117,7 +117,9 @@ final class WarmUpTraffic implements AutoCloseable {
         while (System.nanoTime() - endNanos < 0) {
             if (reportCount.get() != previousReportCount) {
                 previousReportCount = reportCount.get();
-                for (int remaining = random.nextInt(MAX_BURST_REQUESTS); remaining >= 0; remaining--) {
+                // Rare large bursts take the paths of full batches and queues, as an open does.
+                int maxRequestCount = isChosen(1) ? 20 * MAX_BURST_REQUESTS : MAX_BURST_REQUESTS;
+                for (int remaining = random.nextInt(maxRequestCount); remaining >= 0; remaining--) {
                     sendRequest();
                 }
             }

@@ -59,6 +59,7 @@ class ClusterConfigurationTest {
             [node.a4]                        | :7: node is not a known key
             cores = "4"                      | :7: nodes.a3.cores must be an integer from 1 to 1024, not the string "4"
             [defaults]; peer_port = 70000    | :8: defaults.peer_port must be an integer from 1 to 65535, not 70000
+            cores = 3; loop_cpus = [1, 1]    | loop_cpus must list 2 different CPUs
             cores 4                          | :7: invalid TOML
             [nodes.d1]; host = 'h'           | node name 'd1' must be a site letter
             [nodes.a4]                       | nodes.a4.host is required

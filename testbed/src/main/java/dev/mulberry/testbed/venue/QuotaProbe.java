@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Samples quota during the load, rarely enough not to disturb it. Thread-safe. */
 public final class QuotaProbe {
-    private static final long HOT_SAMPLE_INTERVAL_MILLIS = 500;
+    /** A sample occupies the hot shard's loop for milliseconds, so a run takes few, however long it is. */
+    private static final int HOT_SAMPLE_COUNT = 15;
+
+    private static final long MIN_SAMPLE_INTERVAL_MILLIS = 500;
     private static final int MAX_SAMPLED_INSTRUMENTS = 500;
 
     /** Longer than a one-way delay, so that nothing is in flight, and shorter than the silence that starts a fence. */
@@ -36,7 +39,8 @@ public final class QuotaProbe {
     public List<QuotaSample> sampleHotQuota(Instrument instrument, long endMillis) throws InterruptedException {
         List<CompletableFuture<?>> queries =
                 new ArrayList<>(Collections.nCopies(operator.getSiteCount(), CompletableFuture.completedFuture(true)));
-        for (long timeMillis = 0; timeMillis <= endMillis; timeMillis += HOT_SAMPLE_INTERVAL_MILLIS) {
+        long intervalMillis = Math.max(MIN_SAMPLE_INTERVAL_MILLIS, endMillis / HOT_SAMPLE_COUNT);
+        for (long timeMillis = intervalMillis; timeMillis <= endMillis; timeMillis += intervalMillis) {
             clock.sleepUntilMillis(timeMillis);
             for (int site = 0; site < queries.size(); site++) {
                 if (queries.get(site).isDone()) {

@@ -1,0 +1,43 @@
+# Loops spin on CPUs of their own
+
+## Problem
+
+With blocking loops, nine nodes and the generator on an otherwise idle 32-vCPU VM had a fill p99 of 30 to 130 ms at
+50,000 orders/s, with 7 cores idle. The generator's own timer was up to 57 ms late at p99 while its threads were a third
+busy and never waited in a run queue. The delay is in waking a blocked thread on this VM; its exact cause was not found.
+
+## What was tried
+
+Workload `open`. Settings were switched during a run, every 3 s. Figures are the worst site's fill latency in ms: the
+p50, and the range of one-second p99s. Each row is one or two phases of one run, so only large differences mean much.
+
+| Change | Rate | p50 | p99 |
+|---|---|---|---|
+| Blocking loops | 50,000 | 4.2 to 4.7 | 32 to 68 |
+| At least 600 µs per shard iteration and 300 µs per gateway iteration | 50,000 | 5.5 | 58 to 108 |
+| Two shard loops per node | 50,000 | 12 to 18 | 83 to 152 |
+| Two gateway loops per node (one: 77 to 85; 147 to 236) | 150,000 | 94 to 127 | 191 to 419 |
+| Pinning alone (without: 8.8; 46 to 55, on an earlier build) | 50,000 | 8.2 | 74 to 106 |
+| A `SCHED_IDLE` spinner on every CPU, so that none halts | 50,000 | 102 to 157 | 267 to 650 |
+| Blocking, G1 with huge pages | 50,000 | 2.9 | 57 to 109 |
+| The same run with pinning and spinning | 50,000 | 1.8 | 6.6 to 8.3 |
+| Pinning and spinning, ZGC, no other thread on the loops' CPUs | 50,000 | 1.8 to 2.1 | 3.8 to 7.3 |
+| The same, shipping every 8 ms in four phases, cancels included | 50,000 | 1.7 | 3.1 to 4.6 |
+
+The last row was not adopted: the gain is within the variation, and confirmations are already near their 90 ms target.
+
+## Two mistakes
+
+- The first runs blamed host steal, which was real (up to 8 cores) but was not the cause: the stalls stayed in runs with
+  none.
+- In the first pinned runs the shard loops lost 5 to 13% of their CPU. Their background threads started with the first
+  task, from the loop, and so inherited its CPU. They now start with the node.
+
+## Decision
+
+`loop_cpus` pins each shard and gateway loop, and only a pinned loop spins, while it has over 1,000 inputs a second.
+It is off by default because only the operator knows which CPUs are free; `bench` sets it. The price is that CPU time
+per request no longer measures work: use `--shared-cpus` for that.
+
+It does not help at 150,000 orders/s, where the machine is saturated: shard loops take 8.5 cores, gateways 7.8, the
+generator 7.9 and history writing 1.4.

@@ -1,0 +1,37 @@
+# Warm-up, compiler and collector options
+
+Figures are from the `open` workload on a 32-vCPU VM with nine nodes, one run each unless stated.
+
+## Warm-up
+
+A node trades on nine throwaway nodes inside its own process, with real loops, TLS and the client library, and files in
+memory. A smaller model would compile the wrong code, because the compiler drops every branch that it has not seen. The
+real node replicates meanwhile, so a restart is not a longer loss of redundancy; it only declines to lead.
+
+The first stopping rule, one second with under 150 ms of compilation, sometimes fired after 10 s, and the open then
+spent 3.8 cores on compiling instead of 1.4. A likely reason is that the JVM counts a compilation only when it ends.
+The rule is now two quiet seconds in a row.
+
+## Compiling without uncommon traps: reverted
+
+One overloaded run logged 124 deoptimizations on a node around the open, for the first eviction, refusal and replay.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:CompileThresholdScaling=0.25` cut compilation in the first 3 s
+at 50,000 orders/s from 4.6 to 1.4 cores, and was adopted. That comparison was flawed, because the warm-up had also grown
+from 20 to 30 s. At a fixed batch size the options cost shard loops 3.8 cores against 3.0 (the former with more host
+steal), and a fully warmed node without them also opened at 1.4 cores. They were removed.
+
+## Collector
+
+At 50,000 orders/s with [dedicated CPUs](dedicated-cpus.md), over 30 s:
+
+| Collector | Fill p50 | p99 | p99.9 | Observation |
+|---|---|---|---|---|
+| G1, 5 ms pause goal, no uncommon traps | 3.5 ms | 26 ms | 55 ms | 50 pauses of 8 ms on one node |
+| G1, 1,500 MiB young generation | 2.1 ms | 9.7 ms | 85 ms | one pause of 81 ms |
+| Shenandoah | 2.5 ms | 27 ms | 96 ms | still compiling on 2 to 3 cores for 18 s after the open |
+| ZGC | 1.7 ms | 6.7 ms | 33 ms | no cycle during the run |
+
+G1 and Shenandoah were expected to win, because they have compressed pointers and get transparent huge pages, which ZGC
+gets only if `/sys/kernel/mm/transparent_hugepage/shmem_enabled` is `advise`. Under saturation the parallel collector
+with huge pages did lower the median from 85 to 52 ms. For the tail, pauses and compilation mattered more. ZGC stays,
+with compact object headers and the whole heap touched at the start.

@@ -1,0 +1,35 @@
+package dev.mulberry.testbed.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.server.config.CpuAssignment;
+import dev.mulberry.server.config.NodeConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CpuLayoutTest {
+    @Test
+    void dedicatesCpusOnlyIfEveryLoopCanHaveOne(@TempDir Path directory) throws IOException {
+        List<NodeConfiguration> nodes = LocalClusterFile.writeFiles(LocalClusterOptions.builder(directory)
+                        .nodeSetting("cores", "3")
+                        .build())
+                .nodes();
+
+        Collection<CpuAssignment> assignments =
+                CpuLayout.assignCpus(nodes, listCpus(0, 32)).values();
+
+        assertThat(assignments).flatMap(CpuAssignment::loopCpus).containsExactlyInAnyOrderElementsOf(listCpus(0, 18));
+        assertThat(assignments)
+                .allMatch(assignment -> assignment.backgroundCpus().equals(listCpus(26, 32)));
+        assertThat(CpuLayout.assignCpus(nodes, listCpus(0, 24))).isEmpty();
+    }
+
+    private static List<Integer> listCpus(int start, int end) {
+        return IntStream.range(start, end).boxed().toList();
+    }
+}
