@@ -69,17 +69,4 @@ public record RaftSettings(
                 retainedBytes / divisor,
                 maxRetainedBytes / divisor);
     }
-
-    /** Returns these settings with every duration multiplied by {@code factor}, for a slow network or machine. */
-    public RaftSettings multiplyTimeouts(int factor) {
-        return new RaftSettings(
-                heartbeatIntervalNanos * factor,
-                electionTimeoutNanos * factor,
-                electionStaggerNanos * factor,
-                chunkBytes,
-                maxBatchBytes,
-                maxInFlightBytes,
-                retainedBytes,
-                maxRetainedBytes);
-    }
 }
