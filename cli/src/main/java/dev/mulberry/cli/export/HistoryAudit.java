@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
- * Proves from exports alone that nothing was oversold. That needs every fill, so this class checks that each origin log is
- * complete from its first event and that the rows are in history order. {@link PostingAudit} then adds them up.
+ * Proves from exports alone that nothing was oversold. That needs every fill, so this class checks that each origin log
+ * is complete from its first event and that the rows are in history order. {@link PostingAudit} then adds them up.
  */
 public final class HistoryAudit {
     private static final int MAX_LISTED_VIOLATION_COUNT = 50;

@@ -25,8 +25,8 @@ import java.util.function.Function;
 import org.agrona.IoUtil;
 
 /**
- * Writes an export: the ranges, then each shard's events in history order. Several shards are read at once into temporary
- * files, which are joined in shard order. The output file appears only when it is complete.
+ * Writes an export: the ranges, then each shard's events in history order. Several shards are read at once into
+ * temporary files, which are joined in shard order. The output file appears only when it is complete.
  */
 public final class HistoryExporter {
     private static final int MAX_THREAD_COUNT = 8;
@@ -40,7 +40,9 @@ public final class HistoryExporter {
         this.formatter = formatter;
     }
 
-    /** Returns the number of events written. It never replaces a file, which may be the only copy of archived events. */
+    /**
+     * Returns the number of events written. It never replaces a file, which may be the only copy of archived events.
+     */
     public long exportHistory(List<ShardRange> ranges, Path outputFile) throws IOException, InterruptedException {
         ExportFormat format = ExportFormat.ofFile(outputFile);
         if (Files.exists(outputFile)) {

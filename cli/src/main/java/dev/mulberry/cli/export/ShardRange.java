@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The part of one shard's stable history that an export holds. Each shard has its own frontier, so an export starts with
- * one such row per shard. They let another site reproduce the file, and an audit prove that no event is missing.
+ * The part of one shard's stable history that an export holds. Each shard has its own frontier, so an export starts
+ * with one such row per shard. They let another site reproduce the file, and an audit prove that no event is missing.
  *
  * @param digest of the stable history from its first event through {@code throughTimestamp}
  */

@@ -7,7 +7,8 @@ import java.util.Arrays;
  * The index of each account's last event in each origin log. When a gateway fails, a thousand sessions resume on every
  * shard, and almost none has missed anything there. This table shows that without a scan of history.
  *
- * <p>Followers keep it too, because the failed node also led shards. It knows only the events that this process applied.
+ * <p>Followers keep it too, because the failed node also led shards. It knows only the events that this process
+ * applied.
  */
 final class AccountActivity {
     private final long[][] lastIndexByAccount = new long[Protocol.MAX_SITE_COUNT][0];

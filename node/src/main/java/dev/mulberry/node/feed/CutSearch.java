@@ -25,8 +25,8 @@ final class CutSearch {
     }
 
     /**
-     * Finds the cut after which no event is archived. Retention ends each origin log at a different time, so a merge from
-     * their own starts would have gaps.
+     * Finds the cut after which no event is archived. Retention ends each origin log at a different time, so a merge
+     * from their own starts would have gaps.
      */
     void findCompleteSuffix() {
         readFirstTimestamps(0, 0);

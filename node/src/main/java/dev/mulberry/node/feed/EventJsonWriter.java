@@ -15,8 +15,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Formats an event's fields as a JSON object. Every value is a number or an enum name, so nothing needs escaping. A map and
- * a general serializer would be most of the cost of a history read; they remain only for the rare events with items.
+ * Formats an event's fields as a JSON object, without a map per event. Every value is a number or an enum name, so
+ * nothing needs escaping.
  */
 final class EventJsonWriter {
     private record Member(EventField field, String prefix) {}

@@ -14,8 +14,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Turns a leader's {@code HistoryEvents} into a client's {@code HistoryPage}. JSON is several times the size of an event,
- * so this runs at the gateway, on its background executor, and the shard's threads handle only the compact form.
+ * Turns a leader's {@code HistoryEvents} into a client's {@code HistoryPage}. JSON is several times the size of an
+ * event, so this runs at the gateway, on its background executor, and the shard's threads handle only the compact form.
  */
 public final class HistoryPageFormatter {
     /** Leaves room in a frame for one more event of the largest kind, a transfer with all its items. */

@@ -99,8 +99,9 @@ final class MergedHistory {
     }
 
     /**
-     * Returns {@code page} extended to the present end of the logs, or null if the rest is not all in memory or is too large.
-     * This may scan the whole tail at once: with any lower limit, a replay on a saturated shard never reaches the end.
+     * Returns {@code page} extended to the present end of the logs, or null if the rest is not all in memory or is too
+     * large. This may scan the whole tail at once: with any lower limit, a replay on a saturated shard never reaches
+     * the end.
      */
     @Nullable
     MergedPage extendToEnd(MergedPage page, AccountFilter accounts) {

@@ -68,8 +68,8 @@ final class RequestStatusRead {
     }
 
     /**
-     * An answer starts at its first event. A status may start earlier: a cancel can precede its target, and can have a copy at
-     * another site. Only an order that ran shows that nothing precedes it in the local log.
+     * An answer starts at its first event. A status may start earlier: a cancel can precede its target, and can have a
+     * copy at another site. Only an order that ran shows that nothing precedes it in the local log.
      */
     private void searchFrom(LoggedEvent first) {
         Cursor after = step.continuation().copy();

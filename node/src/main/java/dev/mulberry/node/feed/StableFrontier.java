@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Finds the timestamp at which the stable history ends. The engine's frontier says that no earlier event can still arrive.
- * Stable events must also not disappear, so the history ends before this site's first unconfirmed event, which would be
- * lost with the site.
+ * Finds the timestamp at which the stable history ends. The engine's frontier says that no earlier event can still
+ * arrive. Stable events must also not disappear, so the history ends before this site's first unconfirmed event, which
+ * would be lost with the site.
  *
- * <p>IMPORTED events are exempt. An idle venue never acknowledges its last ones, and they would hold back the final trades
- * for good.
+ * <p>IMPORTED events are exempt. An idle venue never acknowledges its last ones, and they would hold back the final
+ * trades for good.
  */
 final class StableFrontier {
     private static final int PAGE_BYTES = 16 * 1024;

@@ -24,8 +24,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Conflated book updates. The gateway polls each subscribed book once for all its sessions, and passes it on when it has
- * changed. The leader keeps no state and does no work per order, and a slow reader simply gets the latest book later.
+ * Conflated book updates. The gateway polls each subscribed book once for all its sessions, and passes it on when it
+ * has changed. The leader keeps no state and does no work per order, and a slow reader simply gets the latest book
+ * later.
  */
 final class BookSubscriptions {
     /** Refreshes happen on this grid, so it is also the shortest update interval. */

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of a gateway loop for one shard. Each is <em>held</em> until its stream has started and this site has
- * reached its cursor, then <em>unsent</em> until there is a leader and room in the window, then <em>in flight</em> until
- * the leader has applied it. Logged answers do not pass through here: they reach the session in its report stream.
+ * reached its cursor, then <em>unsent</em> until there is a leader and room in the window, then <em>in flight</em>
+ * until the leader has applied it. Logged answers do not pass through here: they reach the session in its report
+ * stream.
  */
 final class CommandQueue {
 

@@ -14,8 +14,8 @@ import org.agrona.collections.LongArrayQueue;
  * Tells sessions when a second site holds their fills in one shard.
  *
  * <p>Live fills arrive in log order, so they wait in a queue, and an advance of the confirmed position touches only the
- * sessions that it concerns. Other fills (replayed, repeated, from another site, or beyond the queue's capacity during a
- * partition) take one entry per session, which hears of every advance until its newest fill is confirmed.
+ * sessions that it concerns. Other fills (replayed, repeated, from another site, or beyond the queue's capacity during
+ * a partition) take one entry per session, which hears of every advance until its newest fill is confirmed.
  */
 final class Confirmations {
     private static final int QUEUE_CAPACITY = 32 * 1024;

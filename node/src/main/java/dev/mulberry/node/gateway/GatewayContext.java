@@ -46,8 +46,9 @@ final class GatewayContext {
     }
 
     /**
-     * Returns the unsent output above which a session's reports and query results stay in history until it has read more.
-     * Sessions share one budget, so a few fast connections get deep buffers and thousands of slow ones stay bounded.
+     * Returns the unsent output above which a session's reports and query results stay in history until it has read
+     * more. Sessions share one budget, so a few fast connections get deep buffers and thousands of slow ones stay
+     * bounded.
      */
     int getPauseThresholdBytes() {
         return pauseThresholdBytes;

@@ -43,8 +43,9 @@ import org.slf4j.LoggerFactory;
  * One gateway loop: it owns some of a node's client connections and one {@link ShardChannel} per shard.
  *
  * <p>An order passes through {@link RequestHandler} and a {@link CommandQueue} to its shard's leader. Its events return
- * in the feed, and {@link ReportDispatcher} writes them to the session. Each poll sends at most one message per shard and
- * makes one write per session. The gateway holds nothing durable: when it fails, clients resume elsewhere by cursor.
+ * in the feed, and {@link ReportDispatcher} writes them to the session. Each poll sends at most one message per shard
+ * and makes one write per session. The gateway holds nothing durable: when it fails, clients resume elsewhere by
+ * cursor.
  */
 public final class GatewayLoop implements ClientAcceptor {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLoop.class);

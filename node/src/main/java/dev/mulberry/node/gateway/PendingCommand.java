@@ -4,7 +4,9 @@ import dev.mulberry.node.feed.Cursor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A validated request, kept until its shard has applied it so that it can be sent to a new leader. Pooled plain data. */
+/**
+ * A validated request, kept until its shard has applied it so that it can be sent to a new leader. Pooled plain data.
+ */
 final class PendingCommand {
     static final long UNKNOWN_POSITION = -1;
 

@@ -12,8 +12,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 /**
  * Groups the streams of one shard that need a replay page, so that one scan of history serves many sessions.
  *
- * <p>A page starts at the oldest cursor of its group. Only streams that lag by a similar amount share a page, and groups
- * take turns, so a session that replays a whole day does not delay those that missed a second.
+ * <p>A page starts at the oldest cursor of its group. Only streams that lag by a similar amount share a page, and
+ * groups take turns, so a session that replays a whole day does not delay those that missed a second.
  */
 final class ReplayScheduler {
     private static final int MAX_OUTSTANDING_PAGE_COUNT = 2;

@@ -8,12 +8,13 @@ import java.util.function.Consumer;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Decides when each session's output is written. With a connection per account, writes are the largest cost of an order.
+ * Decides when each session's output is written. With a connection per account, writes are the largest cost of an
+ * order.
  *
- * <p>Answers are written at the end of the poll, traders' first. Confirmations and other sites' fills have already spent
- * tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. So may a local fill of
- * a dealer who has just been written to. Deferred output arrives in bursts, and writing only a little of it per poll
- * keeps a burst from delaying new orders.
+ * <p>Answers are written at the end of the poll, traders' first. Confirmations and other sites' fills have already
+ * spent tens of milliseconds on the WAN, so they may wait a few more to share a write with later output. So may a local
+ * fill of a dealer who has just been written to. Deferred output arrives in bursts, and writing only a little of it per
+ * poll keeps a burst from delaying new orders.
  */
 final class WriteScheduler {
     static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The events that one replica may archive once a snapshot is durable. An event qualifies when the snapshot covers it, it
- * is older than the retention period, and every site has acknowledged it.
+ * The events that one replica may archive once a snapshot is durable. An event qualifies when the snapshot covers it,
+ * it is older than the retention period, and every site has acknowledged it.
  *
  * <p>Age is measured from the frontier, not from a clock, so a clock that jumps ahead archives nothing. A retired site
  * stops acknowledging, which keeps the later events for its replacement.

@@ -1,0 +1,31 @@
+# Gateway cost and overload
+
+Figures are from 8-core AMD EPYC VMs that ran the nodes and the generator together, so they show behaviour, not capacity.
+
+## Client writes
+
+With a connection per account, writing to clients was 48% of a gateway loop's samples, and handling their requests 7%.
+Confirmations, other sites' fills and a busy dealer's fills now wait 4 to 5 ms to share a write. Writes per request in
+alternating runs of `open` at 3,000 orders/s with 188 accounts: 1.42, 1.99 and 1.50 without the delay; 1.36, 1.37 and 1.34
+with it. The host was saturated, which batches writes by itself, so the gain on an idle host is not known.
+
+The first version lost reports: releasing an idle session's buffer discarded its deferred fills. The benchmark's checker
+found 8 of 1.3 million missing. `ReportStreamTest` now has that schedule.
+
+## Replays that never finished
+
+A stream replays at one page per round trip, and its last step must reach the end of the log on the shard's loop. That
+step was limited to a few thousand events, to keep the loop responsive. On a saturated shard more than that arrive during
+one background hop, so the stream never became live, while its orders kept being admitted and filled without an answer.
+At 210,000 orders/s on two cores, fills received fell to 11,000 a second in one of two runs.
+
+The last step may now scan the whole in-memory tail, and a session that has replayed for a second has its orders refused.
+The same load then held 45,000 to 50,000 fills a second, as many as at 70,000 orders/s. That is one run.
+
+Latency is not protected when the gateway itself lacks CPU: the queue is then in the sockets, where a cancel waits with the
+orders. The first response p99 in that run was 11.6 s.
+
+## Reconnections
+
+Sessions that failed over on slowness alone kept an overloaded cluster overloaded, through handshakes and replay scans.
+Each replica now records every account's last event, so a session that missed nothing in a shard costs no scan.
