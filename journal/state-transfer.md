@@ -30,7 +30,8 @@ replicas at run time, and the question of how a wiped node learns which groups i
   never refused.
 - **Repaired history was not synced (1 simulator seed in 20,000).** A replica reported that it had caught up as soon as the
   fetched events were appended. The operator wiped the next disk, the first replica lost power, and the range was gone from
-  the site. Fetched events now count only when durable.
+  the site. Fetched events now count only when durable. The first version of that fix went in without a simulator run, and
+  crashed every repairing node: during the sync it asked for events although none were missing.
 - **A damaged snapshot stayed on disk** when the replica recovered from its log, so every later start counted as a lost
   disk. Requesting a checkpoint left the same gap until it finished; the file is now deleted at start.
 - **Leader announcements counted as malformed.** They share a schema with state transfer. The simulator's coverage

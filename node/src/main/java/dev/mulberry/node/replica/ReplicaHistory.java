@@ -134,7 +134,7 @@ final class ReplicaHistory {
         if (!complete) {
             updateCompleteness();
         }
-        if (complete || pendingOpenCount > 0) {
+        if (complete || pendingOpenCount > 0 || findIncompleteOrigin() < 0) {
             return Loop.NO_DEADLINE;
         }
         if (files.isBacklogged()) {
