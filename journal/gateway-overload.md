@@ -20,10 +20,11 @@ one background hop, so the stream never became live, while its orders kept being
 At 210,000 orders/s on two cores, fills received fell to 11,000 a second in one of two runs.
 
 The last step may now scan the whole in-memory tail, and a session that has replayed for a second has its orders refused.
-The same load then held 45,000 to 50,000 fills a second, as many as at 70,000 orders/s. That is one run.
+Two 10 s runs at that load then filled 543,000 and 746,000 orders, against 431,000 and 716,000 before, and 451,000 and
+494,000 at a third of the load.
 
 Latency is not protected when the gateway itself lacks CPU: the queue is then in the sockets, where a cancel waits with the
-orders. The first response p99 in that run was 11.6 s.
+orders. The first response p99 in those runs was 11.6 s and 2.7 s.
 
 ## Reconnections
 
