@@ -21,6 +21,7 @@
       <choice name="connected">1</choice>
       <choice name="silent">2</choice>
       <choice name="diverged">3</choice>
+      <choice name="reachable">4</choice>
     </set>
     <composite name="SiteView" description="The records SiteView and LogProgress describe the fields">
       <type name="incarnation" primitiveType="int32"/>

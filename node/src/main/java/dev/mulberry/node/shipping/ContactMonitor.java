@@ -73,7 +73,8 @@ final class ContactMonitor {
             long changeNanos = Math.abs(roundTripNanos - engine.getRoundTripNanos(site));
             hasChanged = changeNanos > Math.max(roundTripNanos / 4, MIN_ROUND_TRIP_CHANGE_NANOS);
         } else {
-            hasChanged = !firstHop.isBehind(engine, shard.getNodeContext().getSite())
+            hasChanged = firstHop.getView(site).reachable()
+                    && !firstHop.isBehind(engine, shard.getNodeContext().getSite())
                     && !LogProgress.isBacklog(
                             engine.getLastTimestamp(site),
                             firstHop.getView(site).log().committedTimestamp());

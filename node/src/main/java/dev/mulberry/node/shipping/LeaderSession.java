@@ -160,6 +160,7 @@ final class LeaderSession {
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
                         && node.getClockGuard().hasReference(),
+                engine.isReachable(site),
                 isRemote ? getPeer(site).contact.isSilent(nowNanos) : !(rollbackCheck.hasPassed() && shard.canStamp()),
                 importer.getSubscription(site).createProgress(receiverSite));
     }

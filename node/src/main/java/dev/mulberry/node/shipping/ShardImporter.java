@@ -95,14 +95,14 @@ final class ShardImporter {
                 pacer.setSpeed(Float.POSITIVE_INFINITY);
             } else if (!thirdSite.isConnected(engine, nowNanos) || !engine.isReachable(thirdSite.getSite())) {
                 pacer.setSpeed(catchUp.getSpeed());
-            } else if (view.connected()) {
+            } else if (view.connected() && !engine.isReachable(origin)) {
                 pacer.followSite(
                         getSharedSpeed(thirdSite),
                         view.log(),
                         LeaderSession.HEARTBEAT_INTERVAL_NANOS + thirdSite.getRoundTripNanos());
             } else {
-                // The third site gets the backlog from here, once it is committed here, so waiting for it would be
-                // circular.
+                // A reachable origin awaits confirmations. A third site without a link gets only what is committed
+                // here.
                 pacer.setSpeed(getSharedSpeed(thirdSite));
             }
         }

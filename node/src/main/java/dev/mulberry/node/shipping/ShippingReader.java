@@ -106,6 +106,7 @@ final class ShippingReader {
                 flags.retired(),
                 view.predecessorCutoffIndex(),
                 flags.connected(),
+                flags.reachable(),
                 flags.silent(),
                 log);
     }

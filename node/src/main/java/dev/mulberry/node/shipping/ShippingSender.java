@@ -129,6 +129,7 @@ final class ShippingSender {
                 .clear()
                 .retired(view.retired())
                 .connected(view.connected())
+                .reachable(view.reachable())
                 .silent(view.silent())
                 .diverged(log.diverged());
     }

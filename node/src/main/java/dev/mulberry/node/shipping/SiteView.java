@@ -7,6 +7,7 @@ package dev.mulberry.node.shipping;
  * @param retired whether that incarnation has been retired
  * @param predecessorCutoffIndex where the previous incarnation's log ends, or 0 for the first incarnation
  * @param connected whether the leader exchanges heartbeats with the site and is able to import
+ * @param reachable whether the leader's engine exchanges quota with the site, which it does not during a backlog
  * @param silent whether the site has been out of contact long enough to fence it; for the leader's own site, whether it
  *     is unable to log events
  * @param log the leader's copy of the site's origin log
@@ -16,9 +17,11 @@ record SiteView(
         boolean retired,
         long predecessorCutoffIndex,
         boolean connected,
+        boolean reachable,
         boolean silent,
         LogProgress log) {
-    static final SiteView UNKNOWN = new SiteView(0, false, 0, false, false, new LogProgress(0, 0, 0, 0, 0, false));
+    static final SiteView UNKNOWN =
+            new SiteView(0, false, 0, false, false, false, new LogProgress(0, 0, 0, 0, 0, false));
 
     boolean isRetired(int siteIncarnation) {
         return siteIncarnation < incarnation || (siteIncarnation == incarnation && retired);

@@ -125,4 +125,13 @@ class CatchUpTest {
         assertThat(sites.measureConfirmation(A)).isLessThan(90);
         assertThat(sites.getEngine(A).isReachable(C)).isFalse();
     }
+
+    @Test
+    void siteBehindARelayIsNotReachableUntilItsBacklogHasDrained() {
+        sites.network.healLinks();
+        sites.network.cutLink(B, C);
+        sites.runLoad(1_000, ORDERS_PER_MILLISECOND);
+
+        assertThat(sites.getEngine(B).isReachable(C)).isFalse();
+    }
 }
