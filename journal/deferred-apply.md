@@ -1,0 +1,38 @@
+# Followers apply in rounds
+
+## Problem
+
+With nine nodes on one host, a shard loop was 94% busy at 50,000 orders/s, a third of the peak. A profile put 66% of the
+loop in the engine, and most of that in first touches of memory: on this virtual machine a cache miss costs 200 to 500 ns.
+An entry holds one or two commands, the loop moves between 64 shards, and two thirds of the entries belong to followers,
+whose results nobody waits for.
+
+## Options
+
+- **A separate thread for followers.** It would take that work off the loop entirely, but the engine and the history would
+  change threads at each change of leader, and the host had no core to spare. Not built.
+- **Apply only when the loop is idle.** Rejected on paper: a loop that batches adaptively is almost never idle.
+- **Rounds.** Chosen. Every 50 ms the loop applies one follower after another, in slices of 3 KiB that run after its
+  output is sent. The slice grows when a round runs late, and a follower 512 KiB behind stops waiting for rounds.
+
+The same change polls a leader's services only after an applied entry or a message of their own. Before, each of an entry's
+acknowledgements polled them too.
+
+## Result
+
+One 8 s profile of one node at 50,000 orders/s, after the change:
+
+| | Share of the node's shards | Share of the loop's time, applying |
+|---|---|---|
+| Leaders, as each entry commits | about one third | 32.5% |
+| Followers, in rounds | about two thirds | 24.2% |
+
+A follower's shard thus costs a little over a third of a leader's. That overstates the gain, because a leader also feeds
+the gateways and this node probably led the hot shard. No alternating end-to-end comparison of this change alone was run.
+
+The price is that a new leader first applies up to 50 ms of entries.
+
+## Wrong guess
+
+We expected Raft's per-message work to be the next limit, and planned to merge the groups' messages. It was 10% of the
+loop, beside 55% for the engine and 13% for sockets, with no single frame above 3% except the engine's table reads.
