@@ -28,6 +28,7 @@ final class DiskFaults {
 
     private final Simulation simulation;
     private final RandomChoices choices;
+    private int discardCount;
 
     DiskFaults(Simulation simulation, RandomChoices choices) {
         this.simulation = simulation;
@@ -73,8 +74,9 @@ final class DiskFaults {
         }
         MemoryFileSystem backup =
                 backups.computeIfAbsent(node, _ -> node.getDisk().copy());
+        int discardCountAtCopy = discardCount;
         return () -> {
-            if (backups.containsKey(node) && reserveDataLoss(node)) {
+            if (discardCount == discardCountAtCopy && reserveDataLoss(node)) {
                 simulation.getCluster().getRecorder().recordOccurrence("fault.disk_old.restored", node);
                 node.replaceDisk(backup.copy());
                 node.start();
@@ -85,6 +87,7 @@ final class DiskFaults {
     /** Forgets all backups, so that none is restored to a lost site or its replacement. */
     void discardBackups() {
         backups.clear();
+        discardCount++;
     }
 
     private @Nullable Fault damageFiles(String prefix, int damageCount) {
