@@ -129,7 +129,7 @@ final class ControlCommands {
                 lifecycle.restartScans();
             }
             state.contacts()
-                    .update(
+                    .updateContact(
                             site,
                             reachable,
                             command.roundTripNanos(),

@@ -5,8 +5,8 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 /**
  * The fixed parameters of an engine. They must be equal on all replicas of a shard at one site.
  *
- * @param minRememberedRequests the number of newest requests that stay idempotent at any age
- * @param maxRememberedRequests the capacity of the idempotency table, a power of two
+ * @param minRetainedRequests the number of newest requests that stay idempotent at any age
+ * @param maxRetainedRequests the capacity of the idempotency table, a power of two
  * @param requestRetentionNanos how long a request stays idempotent while the table's size is between those two
  * @param maxLiveRows the limit, for each of postings, waiting orders and pending requests, at which the shard refuses
  *     to add more
@@ -14,8 +14,8 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 public record EngineSettings(
         int site,
         int siteCount,
-        int minRememberedRequests,
-        int maxRememberedRequests,
+        int minRetainedRequests,
+        int maxRetainedRequests,
         long requestRetentionNanos,
         int maxLiveRows) {
     /** The largest quantity of one posting or order. */
@@ -29,9 +29,8 @@ public record EngineSettings(
             throw new IllegalArgumentException(
                     "siteCount must be 1 or 3 and site below it: site=" + site + ", siteCount=" + siteCount);
         }
-        if (Integer.bitCount(maxRememberedRequests) != 1) {
-            throw new IllegalArgumentException(
-                    "maxRememberedRequests must be a power of two: " + maxRememberedRequests);
+        if (Integer.bitCount(maxRetainedRequests) != 1) {
+            throw new IllegalArgumentException("maxRetainedRequests must be a power of two: " + maxRetainedRequests);
         }
     }
 

@@ -51,7 +51,7 @@ final class EntryProcessor {
     private final RequestIntake intake;
     private final Importer importer;
     private final ControlCommands controlCommands;
-    private final SiteDuties siteDuties;
+    private final SiteEvents siteEvents;
 
     /** Valid during one entry, so not part of the state. */
     private int stepBudget;
@@ -67,7 +67,7 @@ final class EntryProcessor {
         intake = new RequestIntake(state, log, listener, policies, orders, orderQueue, lifecycle);
         importer = new Importer(state, log, listener, orderQueue, lifecycle);
         controlCommands = new ControlCommands(state, log, intake, lifecycle);
-        siteDuties = new SiteDuties(state, log);
+        siteEvents = new SiteEvents(state, log);
     }
 
     Lifecycle getLifecycle() {
@@ -76,7 +76,7 @@ final class EntryProcessor {
 
     void applyEntry(DirectBuffer entry, int offset, int length) {
         beginEntry(entry, offset, length);
-        runAllDuties();
+        runDueWork();
         int limit = offset + length;
         int position = offset + EntryWriter.HEADER_BYTES;
         while (limit - position >= Integer.BYTES + HEADER_BYTES) {
@@ -103,7 +103,7 @@ final class EntryProcessor {
             return ShardEngine.NO_DEADLINE;
         }
         long nowNanos = state.clock().getShardTimeNanos();
-        if (siteDuties.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
+        if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
             return nowNanos;
         }
         return Math.max(nowNanos, Math.min(orderQueue.getNextDeadlineNanos(), lifecycle.getNextScanNanos()));
@@ -141,7 +141,7 @@ final class EntryProcessor {
         } else {
             controlCommands.apply(templateId, entry, offset);
         }
-        runAllDuties();
+        runDueWork();
     }
 
     /** Applies the command and returns true if it is a client's. */
@@ -164,15 +164,15 @@ final class EntryProcessor {
     }
 
     /** Deferred cancels come before the acknowledgement, which tells the peers that they have taken effect. */
-    private void runAllDuties() {
+    private void runDueWork() {
         if (!log.canAppend()) {
             return;
         }
         for (; stepBudget > 0 && intake.hasDeferredCancel(); stepBudget--) {
             intake.runDeferredCancel();
         }
-        if (siteDuties.hasDueEvent()) {
-            siteDuties.logDueEvents();
+        if (siteEvents.hasDueEvent()) {
+            siteEvents.logDueEvents();
         }
         runSteps();
     }

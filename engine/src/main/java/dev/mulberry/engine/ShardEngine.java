@@ -175,10 +175,6 @@ public final class ShardEngine {
         return state.controls().getHaltedInstrumentIds();
     }
 
-    public boolean isDisabled(int accountId) {
-        return state.controls().isDisabled(accountId);
-    }
-
     /** Returns the disabled accounts, ascending. */
     public int[] getDisabledAccountIds() {
         return state.controls().getDisabledAccountIds();

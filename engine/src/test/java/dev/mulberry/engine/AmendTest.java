@@ -24,7 +24,7 @@ class AmendTest extends ThreeSiteFixture {
 
         a.amend(2, 1, UNCHANGED, 10);
         b.buyLocally(3, 25);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED, EventType.AMENDED);
         assertThat(a.findLastAnswer(2).get(EventField.QUANTITY)).isEqualTo(25);
@@ -35,7 +35,7 @@ class AmendTest extends ThreeSiteFixture {
     void scenario13RaisingAPendingReductionIssuesNothing() {
         offerEverywhere(a, 150);
         a.amend(2, 1, UNCHANGED, 100);
-        venue.settle();
+        venue.advancePastTimeouts();
         assertThat(a.getQuota(1).shares()).containsExactly(0L, 50L, 50L);
         venue.setIsolated(0, true);
 
@@ -55,7 +55,7 @@ class AmendTest extends ThreeSiteFixture {
 
         b.amend(2, 1, UNCHANGED, 200);
         a.amend(3, 1, UNCHANGED, 50);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(b.findAnswerTypes(2)).containsExactly(EventType.AMEND_REQUESTED, EventType.REJECTED);
         assertThat(b.findLastAnswer(2).getReason()).isEqualTo(Reason.STALE_AMEND);

@@ -36,7 +36,7 @@ class CancelTest extends ThreeSiteFixture {
 
         a.cancel(DEALER, 3, 1);
         a.cancel(DEALER, 4, 2);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(a.findAnswerTypes(3)).containsExactly(EventType.CANCEL_PENDING);
         assertThat(a.findAnswerTypes(4)).containsExactly(EventType.CANCEL_PENDING, EventType.CANCELLED);
@@ -46,7 +46,7 @@ class CancelTest extends ThreeSiteFixture {
     void cancelOfASoldOutPostingReportsItsTotal() {
         offerAtHomeOnly(a, 10);
         a.buyLocally(2, 10);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         c.cancel(DEALER, 3, 1);
 
@@ -59,7 +59,7 @@ class CancelTest extends ThreeSiteFixture {
         a.buy(1, TimeInForce.DAY, 10);
 
         b.cancel(TRADER, 2, 1);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(b.findAnswerTypes(2))
                 .containsExactly(EventType.CANCEL_PENDING, EventType.ORDER_CANCELLED, EventType.TOMBSTONE_REMOVED);
@@ -84,7 +84,7 @@ class CancelTest extends ThreeSiteFixture {
     @Test
     void requestThatWasCancelledInAdvanceIsRejectedAtEverySite() {
         b.cancel(DEALER, 2, 1);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         a.offer(1, 90);
 
@@ -96,7 +96,7 @@ class CancelTest extends ThreeSiteFixture {
     void amendThatWasCancelledInAdvanceIsRejected() {
         offerEverywhere(a, 90);
         b.cancel(DEALER, 3, 2);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         a.amend(2, 1, UNCHANGED, 200);
 
@@ -142,7 +142,7 @@ class CancelTest extends ThreeSiteFixture {
         a.commit(a.commands.writeMassCancel(DEALER, 1002, Protocol.ALL_INSTRUMENTS));
         assertThat(a.findEvents(EventType.CANCEL_PENDING)).hasSizeBetween(1, 500);
         a.offer(1003, 9);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(c.engine.getPostingQuotas(INSTRUMENT, 0, 10))
                 .extracting(PostingQuota::requestId)
@@ -152,7 +152,7 @@ class CancelTest extends ThreeSiteFixture {
     @Test
     void postingIsSuspendedWhileItsHomeIsSilent() {
         a.commit(a.commands.writePost(DEALER, 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 1000));
-        venue.settle();
+        venue.advancePastTimeouts();
         venue.setIsolated(0, true);
 
         venue.advance(995);

@@ -87,13 +87,13 @@ class GatheringTest extends ThreeSiteFixture {
     @Test
     void scenario16FragmentsBelowTheMinimumReturnHomeAndSell() {
         a.offer(1, PRICE, 450, 100);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         for (TestSite site : venue.getSites()) {
             assertThat(site.buyLocally(2L + site.site, 100)).isEqualTo(100);
             assertThat(site.buyLocally(5L + site.site, 50)).isZero();
         }
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(a.buyLocally(8, 50)).isZero();
         assertThat(a.buyLocally(9, 150)).isEqualTo(150);
@@ -102,12 +102,12 @@ class GatheringTest extends ThreeSiteFixture {
     @Test
     void scenario17ContendedAllOrNonePostingFillsExactlyOnceAtTheSiteThatHoldsIt() {
         a.offer(1, PRICE, 900, 900);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         b.buy(2, TimeInForce.FOK, 900);
         c.buy(3, TimeInForce.FOK, 900);
         a.buy(4, TimeInForce.FOK, 900);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(a.findEvents(EventType.FILL)).extracting(Event::getRequestId).containsExactly(4L);
         assertThat(a.findEvents(EventType.ORDER_EXPIRED))
@@ -120,7 +120,7 @@ class GatheringTest extends ThreeSiteFixture {
         for (int oldestSite = 0; oldestSite < MAX_SITE_COUNT; oldestSite++) {
             long firstId = 10L * (oldestSite + 1);
             a.offer(firstId - 1, 900);
-            venue.settle();
+            venue.advancePastTimeouts();
 
             for (int age = 0; age < MAX_SITE_COUNT; age++) {
                 venue.getSite((oldestSite + age) % MAX_SITE_COUNT).buy(firstId + age, TimeInForce.FOK, 900);
@@ -128,7 +128,7 @@ class GatheringTest extends ThreeSiteFixture {
             }
             venue.advance(TestVenue.ROUND_TRIP_MILLIS);
             assertThat(venue.getSite(oldestSite).sumFills(firstId)).isEqualTo(900);
-            venue.settle();
+            venue.advancePastTimeouts();
 
             assertThat(a.findLastAnswer(firstId + 1).getReason()).isEqualTo(Reason.SOLD_OUT);
             assertThat(a.findLastAnswer(firstId + 2).getReason()).isEqualTo(Reason.SOLD_OUT);

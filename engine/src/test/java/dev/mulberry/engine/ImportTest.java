@@ -65,7 +65,7 @@ class ImportTest extends ThreeSiteFixture {
         venue.advance(TestVenue.ROUND_TRIP_MILLIS);
         assertThat(a.engine.getConfirmedIndex(a.site)).isOne();
         assertThat(c.engine.getFrontier()).isEqualTo(a.findLastAnswer(1).getTimestamp());
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(a.appliedEvents).hasSize(3);
         assertThat(a.engine.getNextDeadlineNanos()).isEqualTo(ShardEngine.NO_DEADLINE);

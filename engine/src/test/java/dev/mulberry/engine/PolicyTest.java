@@ -63,7 +63,7 @@ class PolicyTest extends ThreeSiteFixture {
         offerAtHomeOnly(a, 100);
 
         LongStream.rangeClosed(2, 6).forEach(requestId -> b.buy(requestId, TimeInForce.IOC, 10));
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(b.findEvents(EventType.FILL)).hasSize(5);
         assertThat(b.findEvents(EventType.TRANSFER)).hasSize(1);
@@ -74,7 +74,7 @@ class PolicyTest extends ThreeSiteFixture {
         selectPolicy(PolicyKind.NAIVE, 70);
         a.offer(1, PRICE, 300, 0);
         a.offer(2, PRICE + 1, 300, 0);
-        venue.settle();
+        venue.advancePastTimeouts();
         assertThat(b.getQuota(2).shares()).containsExactly(30L, 30L, 30L);
 
         b.buyLocally(3, 25);

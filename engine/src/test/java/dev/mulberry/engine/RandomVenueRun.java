@@ -249,7 +249,7 @@ final class RandomVenueRun {
                     .as("rounds before an idle venue falls silent; last event %s", createdEvents.getLast())
                     .isLessThan(40);
             eventCount = createdEvents.size();
-            venue.settle();
+            venue.advancePastTimeouts();
         }
     }
 
@@ -302,7 +302,7 @@ final class RandomVenueRun {
     }
 
     private void checkHistory() {
-        PromiseChecker checker = new PromiseChecker();
+        InvariantChecker checker = new InvariantChecker();
         Set<Long> unansweredIds = new HashSet<>();
         Set<Long> answeredIds = new HashSet<>(Set.of(0L));
         ShardEngine survivor = getLiveSites().getFirst().engine;

@@ -46,7 +46,7 @@ class RandomVenueTest {
 
     @Test
     void checkerCatchesPlantedOversell() {
-        PromiseChecker checker = createCheckerWithPosting();
+        InvariantChecker checker = createCheckerWithPosting();
         checker.checkEvent(0, createEvent(EventType.FILL, 6));
 
         assertThatThrownBy(() -> checker.checkEvent(1, createEvent(EventType.FILL, 5)))
@@ -55,7 +55,7 @@ class RandomVenueTest {
 
     @Test
     void checkerCatchesPlantedFillAfterFinalCancel() {
-        PromiseChecker checker = createCheckerWithPosting();
+        InvariantChecker checker = createCheckerWithPosting();
         checker.checkEvent(0, createEvent(EventType.CANCELLED, 0));
 
         assertThatThrownBy(() -> checker.checkEvent(1, createEvent(EventType.FILL, 1)))
@@ -64,15 +64,15 @@ class RandomVenueTest {
 
     @Test
     void checkerCatchesLostFillThatWasNotReportedInDoubt() {
-        PromiseChecker checker = createCheckerWithPosting();
+        InvariantChecker checker = createCheckerWithPosting();
         checker.recordLostEvent(2, createEvent(EventType.FILL, 3));
         checker.checkEvent(0, createEvent(EventType.IN_DOUBT, 2));
 
         assertThatThrownBy(checker::checkLostFills).hasMessageContaining("lost fills");
     }
 
-    private static PromiseChecker createCheckerWithPosting() {
-        PromiseChecker checker = new PromiseChecker();
+    private static InvariantChecker createCheckerWithPosting() {
+        InvariantChecker checker = new InvariantChecker();
         checker.checkEvent(0, createEvent(EventType.POSTED, 10));
         return checker;
     }

@@ -15,7 +15,7 @@ class ReserveTest extends ThreeSiteFixture {
     void parkAtSiteC() {
         offerAtHomeOnly(c, 100);
         c.setPolicy(PolicyKind.NAIVE, 60, 100);
-        venue.settle();
+        venue.advancePastTimeouts();
         c.setPolicy(PolicyKind.NAIVE, 60, Integer.MAX_VALUE);
         assertThat(a.getQuota(1).reserves()).containsExactly(0L, 0L, 60L);
     }
@@ -26,7 +26,7 @@ class ReserveTest extends ThreeSiteFixture {
 
         voteToFence(a, b);
         c.buy(2, TimeInForce.IOC, 100);
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(c.sumFills(2)).isEqualTo(40);
         assertThat(a.buyLocally(3, 100) + b.buyLocally(4, 100)).isEqualTo(60);
@@ -87,7 +87,7 @@ class ReserveTest extends ThreeSiteFixture {
         venue.setIsolated(1, true);
         voteToFence(a);
         c.buy(2, TimeInForce.FOK, 100);
-        venue.settle();
+        venue.advancePastTimeouts();
         assertThat(c.sumFills(2)).isZero();
 
         retireSite(b, a);
@@ -112,6 +112,6 @@ class ReserveTest extends ThreeSiteFixture {
         for (TestSite voter : voters) {
             voter.commit(voter.commands.writeFenceVote(c.site));
         }
-        venue.settle();
+        venue.advancePastTimeouts();
     }
 }

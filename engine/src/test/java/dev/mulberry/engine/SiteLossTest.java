@@ -30,7 +30,7 @@ class SiteLossTest extends ThreeSiteFixture {
     @Test
     void survivorAnswersTheRequestsThatTheLostSiteLeftPending() {
         LongStream.rangeClosed(1, 3).forEach(requestId -> c.offer(requestId, 90));
-        venue.settle();
+        venue.advancePastTimeouts();
         c.cancel(DEALER, 4, 1);
         c.amend(5, 2, UNCHANGED, 10);
         b.importFrom(c);
@@ -63,17 +63,17 @@ class SiteLossTest extends ThreeSiteFixture {
         venue.setIsolated(2, true);
         retireSite(c, a);
         a.offer(2, 90);
-        venue.settle();
+        venue.advancePastTimeouts();
         long frontier = b.engine.getFrontier();
         assertThat(frontier).isGreaterThanOrEqualTo(a.findLastAnswer(2).getTimestamp());
 
         TestSite replacement = venue.replaceSite(c.site);
         replacement.clockOffsetNanos = -60_000 * ShardClock.NANOS_PER_MILLI;
-        venue.settle();
+        venue.advancePastTimeouts();
         replacement.buyLocally(3, 1);
         assertThat(replacement.refusals).containsExactly(Reason.UNAVAILABLE);
         a.commit(a.commands.writeJoinSite(c.site, 1));
-        venue.settle();
+        venue.advancePastTimeouts();
 
         assertThat(replacement.buyLocally(3, 1))
                 .as("a replacement starts without quota")

@@ -96,7 +96,7 @@ final class TestVenue {
     }
 
     /** Advances far enough for any exchange, and any default quota wait, to end. */
-    void settle() {
+    void advancePastTimeouts() {
         advance(8 * ROUND_TRIP_MILLIS);
     }
 

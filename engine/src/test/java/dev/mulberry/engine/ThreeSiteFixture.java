@@ -18,7 +18,7 @@ abstract class ThreeSiteFixture {
     /** Posts an offer with request id 1, split equally, and waits until every site has it. */
     final void offerEverywhere(TestSite home, long quantity) {
         home.offer(1, quantity);
-        venue.settle();
+        venue.advancePastTimeouts();
     }
 
     /** Posts an offer with request id 1 whose whole quantity is the home's share. */
@@ -30,11 +30,11 @@ abstract class ThreeSiteFixture {
 
     final void healSite(TestSite site) {
         venue.setIsolated(site.site, false);
-        venue.settle();
+        venue.advancePastTimeouts();
     }
 
     final void retireSite(TestSite lostSite, TestSite survivor) {
         survivor.commit(survivor.commands.writeRetireSite(lostSite.site, 0));
-        venue.settle();
+        venue.advancePastTimeouts();
     }
 }

@@ -154,7 +154,7 @@ public final class Escrow {
             }
             if (transitions.isClosure(transition) && getShare(posting, site) > 0) {
                 moveBalance(posting, SHARES + site, IN_DOUBT, getShare(posting, site));
-                postings.setFlag(posting, Postings.FLAG_DOUBT_UNREPORTED, true);
+                postings.setFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED, true);
             }
         }
         postings.setHome(posting, transitions.resolveSuccessor(postings.getHome(posting), seenCount));
@@ -184,7 +184,7 @@ public final class Escrow {
         postings.delete(posting, getFilled(posting));
     }
 
-    void fill(int posting, int site, long quantity) {
+    void applyFill(int posting, int site, long quantity) {
         moveBalance(posting, SHARES + site, FILLED, quantity);
         if (postings.getMinQuantity(posting) > 0 || !verifyAndWeigh(posting)) {
             verifyAndIndex(posting);
@@ -198,8 +198,8 @@ public final class Escrow {
         postings.subtractWeights(posting, weights);
     }
 
-    void transfer(int posting, int giver, int recipient, long quantity) {
-        moveBalance(posting, SHARES + giver, SHARES + recipient, quantity);
+    void applyTransfer(int posting, int donor, int recipient, long quantity) {
+        moveBalance(posting, SHARES + donor, SHARES + recipient, quantity);
         verifyAndIndex(posting);
     }
 
@@ -271,7 +271,7 @@ public final class Escrow {
             postings.getTrees()
                     .setThreshold(posting, Math.min(postings.getMinQuantity(posting), getRemaining(posting)));
         }
-        if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
+        if (!offered || postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
             postings.queueReview(posting);
         }
     }

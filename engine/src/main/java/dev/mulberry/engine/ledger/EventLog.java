@@ -30,7 +30,7 @@ public final class EventLog {
     private final Ledger ledger;
     private final EngineListener listener;
     private final int localSite;
-    private final Scalar acknowledgementDuty;
+    private final Scalar acknowledgementUrgency;
     private final Event sharedEvent = new Event();
     private final Event acknowledgement = new Event();
     private final UnsafeBuffer encoding = new UnsafeBuffer(new byte[EventCodec.MAX_EVENT_BYTES]);
@@ -45,7 +45,7 @@ public final class EventLog {
         ledger = new Ledger(state);
         this.listener = listener;
         localSite = state.getLocalSite();
-        acknowledgementDuty = state.store().createScalar();
+        acknowledgementUrgency = state.store().createScalar();
     }
 
     public void beginEntry(long wallNanos, long shardTimeNanos, boolean entryOriginVerified) {
@@ -97,10 +97,10 @@ public final class EventLog {
 
     /** Logs an IMPORTED event unless the last one is current. */
     public void acknowledgeImports() {
-        if (acknowledgementDuty.get() == NOTHING_IMPORTED) {
+        if (acknowledgementUrgency.get() == NOTHING_IMPORTED) {
             return;
         }
-        acknowledgementDuty.set(NOTHING_IMPORTED);
+        acknowledgementUrgency.set(NOTHING_IMPORTED);
         acknowledgement.reset(EventType.IMPORTED);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             acknowledgement.set(EventField.getIndexField(site), site == localSite ? 0 : logs.getLastIndex(site));
@@ -109,14 +109,14 @@ public final class EventLog {
     }
 
     public boolean isAcknowledgementDue() {
-        return acknowledgementDuty.get() == ACKNOWLEDGE_NOW;
+        return acknowledgementUrgency.get() == ACKNOWLEDGE_NOW;
     }
 
     /** Applies the next event of another origin, whose dependencies this site has. */
     public void importEvent(int origin, Event event) {
         clock.mergeTimestamp(event.getTimestamp());
-        long duty = event.getType() == EventType.IMPORTED ? ACKNOWLEDGE_BEFORE_NEXT_EVENT : ACKNOWLEDGE_NOW;
-        acknowledgementDuty.set(Math.max(acknowledgementDuty.get(), duty));
+        long urgency = event.getType() == EventType.IMPORTED ? ACKNOWLEDGE_BEFORE_NEXT_EVENT : ACKNOWLEDGE_NOW;
+        acknowledgementUrgency.set(Math.max(acknowledgementUrgency.get(), urgency));
         applyAndPublish(origin, event);
     }
 

@@ -55,7 +55,7 @@ final class Ledger {
                     setFlag(event, Postings.FLAG_SUSPENDED, event.getType() == EventType.SUSPENDED);
                 }
             }
-            case IN_DOUBT -> setFlag(event, Postings.FLAG_DOUBT_UNREPORTED, false);
+            case IN_DOUBT -> setFlag(event, Postings.FLAG_IN_DOUBT_UNREPORTED, false);
             case TRANSFER -> applyItems(origin, index, event);
             case PARK, RELEASE, ROLLOVER, FENCE_VOTE -> applyReserveEvent(origin, index, event);
             case SITE_RETIRED -> {
@@ -81,7 +81,7 @@ final class Ledger {
                 fill.getPostingAccountId(),
                 fill.get(EventField.POSTING_REQUEST_ID),
                 fill.getInt(EventField.POSTING_SITE));
-        escrow.fill(posting, origin, fill.get(EventField.QUANTITY));
+        escrow.applyFill(posting, origin, fill.get(EventField.QUANTITY));
     }
 
     private void applyPosted(int origin, Event posted) {
@@ -161,7 +161,7 @@ final class Ledger {
                     event, event.getItemAccountId(item), event.getItemRequestId(item), event.getItemPostingSite(item));
             long quantity = event.getItemQuantity(item);
             if (event.getType() == EventType.TRANSFER) {
-                escrow.transfer(posting, origin, recipient, quantity);
+                escrow.applyTransfer(posting, origin, recipient, quantity);
                 state.recentTransfers().add(posting, origin, index, recipient, quantity);
             } else {
                 reserves.applyMove(

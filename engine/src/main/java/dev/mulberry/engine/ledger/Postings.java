@@ -37,7 +37,7 @@ public final class Postings extends RequestRows {
     /** This site knows of a cancel whose event it does not have yet. */
     public static final int FLAG_STOPPED = 1 << 3;
 
-    public static final int FLAG_DOUBT_UNREPORTED = 1 << 4;
+    public static final int FLAG_IN_DOUBT_UNREPORTED = 1 << 4;
     public static final int FLAGS_NOT_TRADABLE = FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED;
 
     static final int WEIGHT_COUNT = WEIGHT_OFFERED + 1;
@@ -72,12 +72,12 @@ public final class Postings extends RequestRows {
     /** Holds each live posting at most once. */
     private final RowQueue reviewQueue;
 
-    Postings(StateStore store, Books books, int maxRememberedRequests) {
+    Postings(StateStore store, Books books, int maxRetainedRequests) {
         super(store, LAYOUT);
         this.books = books;
         trees = books.createPostingTrees(table, TREE_COLUMNS);
         accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
-        closedTotals = new RecentTable(store, Math.max(1, maxRememberedRequests / REQUESTS_PER_CLOSED_POSTING));
+        closedTotals = new RecentTable(store, Math.max(1, maxRetainedRequests / REQUESTS_PER_CLOSED_POSTING));
         minimumCount = store.createScalar();
         reviewQueue = new RowQueue(store, 1);
     }

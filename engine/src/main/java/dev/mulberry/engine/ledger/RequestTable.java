@@ -23,7 +23,7 @@ public final class RequestTable {
         /** It has not run, and a cancel for it came first. */
         CANCELLED,
         /** It is older than the table. */
-        FORGOTTEN
+        EVICTED
     }
 
     private static final int HIGHEST_ID = 0;
@@ -44,7 +44,7 @@ public final class RequestTable {
     private final EngineSettings settings;
 
     RequestTable(StateStore store, ShardClock clock, EngineSettings settings) {
-        entries = new RecentTable(store, settings.maxRememberedRequests());
+        entries = new RecentTable(store, settings.maxRetainedRequests());
         accounts = store.createTable(2);
         this.clock = clock;
         this.settings = settings;
@@ -53,7 +53,7 @@ public final class RequestTable {
     public Status getStatus(int accountId, long requestId, int instrumentId, long argumentHash) {
         long value = findValue(accountId, requestId, instrumentId);
         if (value == RecentTable.ABSENT) {
-            return requestId > accounts.get(accountId, HIGHEST_EVICTED_ID) ? Status.NEW : Status.FORGOTTEN;
+            return requestId > accounts.get(accountId, HIGHEST_EVICTED_ID) ? Status.NEW : Status.EVICTED;
         }
         if (value == TOMBSTONE) {
             return Status.CANCELLED;
@@ -105,7 +105,7 @@ public final class RequestTable {
     private boolean isEvictionDue() {
         int count = entries.getCount();
         long expiryTime = (clock.getShardTimeNanos() - settings.requestRetentionNanos()) >> TIME_SHIFT;
-        return count == settings.maxRememberedRequests()
-                || (count > settings.minRememberedRequests() && entries.getOldestTime() < expiryTime);
+        return count == settings.maxRetainedRequests()
+                || (count > settings.minRetainedRequests() && entries.getOldestTime() < expiryTime);
     }
 }

@@ -32,7 +32,7 @@ public record ShardState(
         OriginLogs logs = new OriginLogs(store, site);
         Membership membership = new Membership(store, logs, site, settings.siteCount());
         Books books = new Books(store);
-        Postings postings = new Postings(store, books, settings.maxRememberedRequests());
+        Postings postings = new Postings(store, books, settings.maxRetainedRequests());
         Transitions transitions = new Transitions(store);
         Escrow escrow = new Escrow(store, postings, transitions, site);
         return new ShardState(

@@ -41,7 +41,7 @@ public final class Transitions {
         return table.getInt(transition, CLOSURE) != 0;
     }
 
-    /** Returns the site that now has the duties that {@code site} had after the first {@code seenCount} transitions. */
+    /** Returns the site that now has the roles that {@code site} had after the first {@code seenCount} transitions. */
     int resolveSuccessor(int site, int seenCount) {
         int successor = site;
         for (int transition = seenCount; transition < getCount(); transition++) {

@@ -74,7 +74,7 @@ final class Donor {
         long required = request.get(EventField.MIN_QUANTITY);
         if (required > 1) {
             grant.quantity = Math.max(grant.quantity, computeShortfall(grant.book, grant.limitRank, required));
-            rememberClaim(grant.book, requester, grant.timestamp, grant.limitRank, required);
+            recordClaim(grant.book, requester, grant.timestamp, grant.limitRank, required);
         }
         long dueNanos = computeGrantNanos();
         if (dueNanos <= state.clock().getShardTimeNanos()) {
@@ -109,7 +109,7 @@ final class Donor {
         }
     }
 
-    private void rememberClaim(int book, int requester, long timestamp, long limitRank, long required) {
+    private void recordClaim(int book, int requester, long timestamp, long limitRank, long required) {
         if (!hasClaim(book) || timestamp <= claims.get(book, CLAIM_TIMESTAMP)) {
             claims.set(
                     book,

@@ -83,7 +83,7 @@ final class ForecastPolicy implements QuotaPolicy {
     public void onGrant(int book, int recipient) {
         if (isEnabled(ForecastFeature.RATE_LIMIT)) {
             long slotNanos = Math.ceilDiv(state.contacts().getMaxRoundTripNanos(localSite), 2);
-            nextTransferNanos.set(book, recipient, (state.clock().getShardTimeNanos() / slotNanos + 1) * slotNanos);
+            nextTransferNanos.set(book, recipient, state.clock().computeNextTick(slotNanos));
         }
     }
 
@@ -130,8 +130,8 @@ final class ForecastPolicy implements QuotaPolicy {
             long proposed = Math.round((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
             long minQuantity = postings.getMinQuantity(posting);
             if (proposed > 0 && recipientHolding + proposed >= minQuantity) {
-                missing -=
-                        mover.give(posting, recipient, localHolding - proposed < minQuantity ? localHolding : proposed);
+                missing -= mover.moveQuota(
+                        posting, recipient, localHolding - proposed < minQuantity ? localHolding : proposed);
             }
             posting = trees.findNextWeighted(posting, localSite);
         }

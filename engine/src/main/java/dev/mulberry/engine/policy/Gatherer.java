@@ -148,14 +148,14 @@ final class Gatherer {
         return order.getRemaining() - remaining >= order.getRequiredQuantity();
     }
 
-    /** Moves up to {@code quantity} from the supply to the plan: this site's reserve first, then the richer peer. */
+    /** Moves up to {@code quantity} from the supply to the plan: the local reserve first, then the peer with more. */
     private void assignToSites(long quantity) {
         int firstPeer = Sites.getFirstPeer(localSite);
         int secondPeer = Sites.getSecondPeer(localSite);
-        int richerPeer = supply[firstPeer] >= supply[secondPeer] ? firstPeer : secondPeer;
+        int largerSupplyPeer = supply[firstPeer] >= supply[secondPeer] ? firstPeer : secondPeer;
         long missing = quantity - assignToSite(localSite, quantity);
-        missing -= assignToSite(richerPeer, missing);
-        assignToSite(Sites.getThirdSite(localSite, richerPeer), missing);
+        missing -= assignToSite(largerSupplyPeer, missing);
+        assignToSite(Sites.getThirdSite(localSite, largerSupplyPeer), missing);
     }
 
     private long assignToSite(int site, long quantity) {

@@ -242,7 +242,7 @@ public final class OrderQueue {
     /** Whatever keeps a resting order from quota that exists can end without any change to its book, so it polls. */
     private void gatherForRestingOrder(int row, Order order, long quantityAhead, boolean discounted) {
         if (gatherer.isFillableVenueWide(order) && !gatherIfObtainable(row, order, quantityAhead, discounted)) {
-            orders.setTimer(row, (state.clock().getShardTimeNanos() / POLL_INTERVAL_NANOS + 1) * POLL_INTERVAL_NANOS);
+            orders.setTimer(row, state.clock().computeNextTick(POLL_INTERVAL_NANOS));
         }
     }
 

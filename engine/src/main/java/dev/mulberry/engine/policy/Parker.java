@@ -72,7 +72,7 @@ final class Parker {
         if (reserve > 0
                 && !escrow.hasUndecidedMove(posting)
                 && share <= (share + reserve) * getKeptFraction() * REFILL_FRACTION) {
-            mover.release(posting, localSite, reserve);
+            mover.releaseReserve(posting, localSite, reserve);
         }
     }
 
@@ -122,7 +122,7 @@ final class Parker {
             int posting = trees.findByPrefixSum(book, Postings.WEIGHT_TRADABLE, unvisited - 1);
             unvisited = trees.sumBefore(posting, Postings.WEIGHT_TRADABLE);
             long kept = keptPerPosting + Math.max(0, demand - unvisited);
-            parked += mover.park(
+            parked += mover.parkShare(
                     posting, escrow.getSpendableShare(posting) - (kept < postings.getMinQuantity(posting) ? 0 : kept));
         }
         mover.flush();

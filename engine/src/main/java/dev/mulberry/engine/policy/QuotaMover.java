@@ -47,20 +47,20 @@ public final class QuotaMover {
     }
 
     /** Gives share to another site and returns the quantity given. */
-    public long transfer(int posting, int recipient, long quantity) {
+    public long transferShare(int posting, int recipient, long quantity) {
         boolean allowed = recipient != localSite && isValidRecipient(recipient) && isMovable(posting);
         return allowed ? shareBatch.add(EventType.TRANSFER, posting, recipient, quantity) : 0;
     }
 
     /** Moves share to the reserve and returns the quantity parked. */
-    public long park(int posting, long quantity) {
+    public long parkShare(int posting, long quantity) {
         return isReserveUsable() && isMovable(posting)
                 ? shareBatch.add(EventType.PARK, posting, localSite, quantity)
                 : 0;
     }
 
     /** Moves reserve to a site's share and returns the quantity. A frozen posting's reserve can only return here. */
-    public long release(int posting, int recipient, long quantity) {
+    public long releaseReserve(int posting, int recipient, long quantity) {
         boolean movable =
                 recipient == localSite ? !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED) : isMovable(posting);
         boolean allowed =
@@ -69,9 +69,9 @@ public final class QuotaMover {
     }
 
     /** Moves quota to a site's share and returns the quantity. Reserve goes first, so that this site can still fill. */
-    long give(int posting, int recipient, long quantity) {
-        long released = release(posting, recipient, quantity);
-        return released + transfer(posting, recipient, quantity - released);
+    long moveQuota(int posting, int recipient, long quantity) {
+        long released = releaseReserve(posting, recipient, quantity);
+        return released + transferShare(posting, recipient, quantity - released);
     }
 
     /**
@@ -90,7 +90,7 @@ public final class QuotaMover {
             long moved = 0;
             if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
                 long proposed = postings.getMinQuantity(posting) > 0 ? Long.MAX_VALUE : missing;
-                moved = give(posting, recipient, proposed);
+                moved = moveQuota(posting, recipient, proposed);
             }
             missing -= moved;
             skippedCount += moved == 0 ? 1 : 0;
@@ -103,7 +103,7 @@ public final class QuotaMover {
     void returnFragment(int posting) {
         long share = escrow.getSpendableShare(posting);
         if (!escrow.isValidFillSize(posting, share) && state.contacts().isReachable(postings.getHome(posting))) {
-            transfer(posting, postings.getHome(posting), share);
+            transferShare(posting, postings.getHome(posting), share);
         }
     }
 
@@ -132,7 +132,7 @@ public final class QuotaMover {
             if (event.getType() != type
                     || event.getInstrumentId() != instrumentId
                     || event.get(EventField.SITE) != site
-                    || !hasRoomFor(posting)) {
+                    || !canAddItem(posting)) {
                 flush();
             }
             escrow.applyTransitions(posting);
@@ -166,7 +166,7 @@ public final class QuotaMover {
             }
         }
 
-        private boolean hasRoomFor(int posting) {
+        private boolean canAddItem(int posting) {
             for (int item = 0; item < event.getItemCount(); item++) {
                 if (itemPostings[item] == posting) {
                     return false;

@@ -43,7 +43,7 @@ final class Amends {
     }
 
     /** Gives a client's amend its first answer. */
-    void run(Request amend) {
+    void startAmend(Request amend) {
         Reason reason = rules.checkAmend(amend);
         int posting = postings.findFirst(amend.accountId, amend.targetRequestId, amend.instrumentId);
         if (reason == Reason.NONE && posting == NO_ROW) {

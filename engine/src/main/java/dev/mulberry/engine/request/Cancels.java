@@ -31,21 +31,21 @@ final class Cancels {
     private final PendingRequests pending;
     private final WaitingOrders orders;
     private final EventLog log;
-    private final PostingDuties duties;
+    private final PostingMaintenance maintenance;
     private final Order order = new Order();
 
-    Cancels(ShardState state, EventLog log, WaitingOrders orders, PostingDuties duties) {
+    Cancels(ShardState state, EventLog log, WaitingOrders orders, PostingMaintenance maintenance) {
         this.state = state;
         postings = state.postings();
         escrow = state.escrow();
         pending = state.pending();
         this.orders = orders;
         this.log = log;
-        this.duties = duties;
+        this.maintenance = maintenance;
     }
 
     /** Gives a client's cancel its first answer. */
-    void run(Request cancel) {
+    void startCancel(Request cancel) {
         boolean found = cancelOrder(cancel);
         int posting = findFirstPosting(cancel);
         while (posting != NO_ROW) {
@@ -84,7 +84,7 @@ final class Cancels {
         int postingSite = postings.getPostingSite(posting);
         if (findAwaitedSites(posting, Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
                 && !escrow.hasUndecidedMove(posting)) {
-            duties.reportDoubt(posting);
+            maintenance.reportInDoubtQuota(posting);
             logCancelled(cancel, postingSite, escrow.getFilled(posting), Reason.NONE);
         } else {
             log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, postingSite));
@@ -99,7 +99,7 @@ final class Cancels {
     }
 
     /** Gives a pending cancel its final answer if that is safe, and otherwise waits for the sites in the way. */
-    void review(int row, Request cancel) {
+    void reviewCancel(int row, Request cancel) {
         int postingSite = pending.getPostingSite(row);
         int acknowledgingSites = pending.getAcknowledgingSites(row);
         int awaitedSites = pending.isTombstone(row) ? getLoggingSites() & ~acknowledgingSites : Sites.EMPTY_SET;
@@ -108,7 +108,7 @@ final class Cancels {
         for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
             if (pending.isTombstone(row) || postings.getPostingSite(posting) == postingSite) {
                 escrow.applyTransitions(posting);
-                duties.reportDoubt(posting);
+                maintenance.reportInDoubtQuota(posting);
                 awaitedSites |= findAwaitedSites(posting, acknowledgingSites);
                 undecided |= escrow.hasUndecidedMove(posting);
                 filled = Math.max(0, filled) + escrow.getFilled(posting);

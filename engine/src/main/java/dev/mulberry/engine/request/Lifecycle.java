@@ -24,7 +24,7 @@ public final class Lifecycle {
     private final PendingRequests pending;
     private final WaitingOrders orders;
     private final EventLog log;
-    private final PostingDuties duties;
+    private final PostingMaintenance maintenance;
     private final Cancels cancels;
     private final Amends amends;
     private final MassCancels massCancels;
@@ -41,8 +41,8 @@ public final class Lifecycle {
         pending = state.pending();
         this.orders = orders;
         this.log = log;
-        duties = new PostingDuties(state, log, mover);
-        cancels = new Cancels(state, log, orders, duties);
+        maintenance = new PostingMaintenance(state, log, mover);
+        cancels = new Cancels(state, log, orders, maintenance);
         amends = new Amends(state, log);
         massCancels = new MassCancels(state, log, orders, cancels);
         deferredCancels = new DeferredCancels(state.store());
@@ -77,7 +77,7 @@ public final class Lifecycle {
                 && !state.membership().isJoining()) {
             massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
         } else if (event.getType() == EventType.FENCE_VOTE && event.get(EventField.SITE) == state.getLocalSite()) {
-            duties.awaitUsableReserve();
+            maintenance.awaitUsableReserve();
         } else if (event.getType() == EventType.SITE_JOINED) {
             restartScans();
         } else if (origin == state.getLocalSite()
@@ -100,7 +100,7 @@ public final class Lifecycle {
     /** Has every posting, pending request and book reviewed. */
     public void restartScans() {
         scannedTransitionCount.set(state.transitions().getCount());
-        duties.beginScan();
+        maintenance.beginScan();
         postingScan.restart();
         pendingScan.restart();
         bookScan.restart();
@@ -124,21 +124,21 @@ public final class Lifecycle {
     /** Returns the shard time from which {@link #runScanStep} has work. */
     public long getNextScanNanos() {
         boolean scanning = postingScan.isActive() || pendingScan.isActive() || bookScan.isActive();
-        return scanning || hasUnscannedTransition() ? 0 : duties.getNextScanNanos();
+        return scanning || hasUnscannedTransition() ? 0 : maintenance.getNextScanNanos();
     }
 
     public void runScanStep() {
         if (hasUnscannedTransition()) {
             restartScans();
         } else if (postingScan.isActive()) {
-            reviewPosting(postingScan.advance());
+            reviewPosting(postingScan.takeNextRow());
         } else if (pendingScan.isActive()) {
-            int row = pendingScan.advance();
+            int row = pendingScan.takeNextRow();
             if (row != NO_ROW) {
                 pending.queueReview(row);
             }
         } else if (bookScan.isActive()) {
-            state.books().markReplenished(bookScan.advance());
+            state.books().markReplenished(bookScan.takeNextRow());
         } else {
             restartScans();
         }
@@ -174,7 +174,7 @@ public final class Lifecycle {
 
     private void reviewPosting(int posting) {
         if (posting != NO_ROW) {
-            duties.review(posting);
+            maintenance.reviewPosting(posting);
         }
     }
 
@@ -184,7 +184,7 @@ public final class Lifecycle {
         }
         request.loadPending(pending, row);
         switch (pending.getKind(row)) {
-            case PendingRequests.KIND_CANCEL -> cancels.review(row, request);
+            case PendingRequests.KIND_CANCEL -> cancels.reviewCancel(row, request);
             case PendingRequests.KIND_REDUCTION -> amends.reviewReduction(row, request);
             default -> amends.reviewForwarded(row, request);
         }

@@ -158,7 +158,7 @@ public final class RequestIntake {
             lifecycle.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
         } else {
-            rememberRequest(argumentHash);
+            recordRequest(argumentHash);
             runRequest(templateId, status == RequestTable.Status.CANCELLED);
         }
     }
@@ -168,13 +168,13 @@ public final class RequestIntake {
         long argumentHash = request.hashArguments(CancelCommandDecoder.TEMPLATE_ID);
         if (state.requests().getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash)
                 != RequestTable.Status.DUPLICATE) {
-            rememberRequest(argumentHash);
-            lifecycle.getCancels().run(request);
+            recordRequest(argumentHash);
+            lifecycle.getCancels().startCancel(request);
         }
     }
 
     /** Records that the next local event is the first answer to {@link #request}. */
-    private void rememberRequest(long argumentHash) {
+    private void recordRequest(long argumentHash) {
         log.acknowledgeImports();
         long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
         state.requests()
@@ -186,7 +186,7 @@ public final class RequestIntake {
         if (status == RequestTable.Status.ID_REUSED) {
             return Reason.REQUEST_ID_REUSED;
         }
-        if (status == RequestTable.Status.FORGOTTEN && !isCancel) {
+        if (status == RequestTable.Status.EVICTED && !isCancel) {
             return Reason.OUTCOME_UNKNOWN;
         }
         Reason logRefusal = log.getRefusalReason();
@@ -201,11 +201,11 @@ public final class RequestIntake {
 
     private void runRequest(int templateId, boolean cancelledInAdvance) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
-            lifecycle.getCancels().run(request);
+            lifecycle.getCancels().startCancel(request);
         } else if (cancelledInAdvance) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
-            lifecycle.getAmends().run(request);
+            lifecycle.getAmends().startAmend(request);
         } else {
             Reason reason = rules.checkTerms(request);
             if (reason != Reason.NONE) {

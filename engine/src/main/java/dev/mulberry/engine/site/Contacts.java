@@ -24,7 +24,7 @@ public final class Contacts {
         this.membership = membership;
     }
 
-    public void update(int site, boolean reachable, long roundTripNanos, long silenceNanos, long nowNanos) {
+    public void updateContact(int site, boolean reachable, long roundTripNanos, long silenceNanos, long nowNanos) {
         sites.set(site, UNREACHABLE, reachable ? 0 : 1);
         sites.set(site, SILENT_SINCE_NANOS, nowNanos - Math.clamp(silenceNanos, 0, MAX_DURATION_NANOS));
         if (roundTripNanos > 0) {

@@ -28,6 +28,11 @@ public final class ShardClock {
         return shardTimeNanos.get();
     }
 
+    /** Returns the first multiple of {@code intervalNanos} after the current shard time. */
+    public long computeNextTick(long intervalNanos) {
+        return (getShardTimeNanos() / intervalNanos + 1) * intervalNanos;
+    }
+
     public long getWallNanos() {
         return wallNanos;
     }

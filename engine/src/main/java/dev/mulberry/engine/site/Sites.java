@@ -9,7 +9,7 @@ public final class Sites {
 
     private Sites() {}
 
-    /** Returns the lower of the two other sites, which inherits the duties of {@code site} if it is retired. */
+    /** Returns the lower of the two other sites, which inherits the roles of {@code site} if it is retired. */
     public static int getFirstPeer(int site) {
         return site == 0 ? 1 : 0;
     }

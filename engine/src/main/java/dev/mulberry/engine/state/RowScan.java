@@ -22,7 +22,7 @@ public final class RowScan {
     }
 
     /** Returns the next row of an active scan, or {@link Table#NO_ROW} if that row is free. */
-    public int advance() {
+    public int takeNextRow() {
         int row = nextRow.getInt();
         nextRow.add(-1);
         return pool.isLive(row) ? row : NO_ROW;

@@ -79,7 +79,7 @@ public final class Treaps {
     /** Gives new keys to a row whose weights are {@code weights}. */
     public void move(int tree, int row, long majorKey, long minorKey, long[] weights) {
         addWeights(row, weights, -1);
-        unlinkWeightless(tree, row);
+        unlinkZeroWeightRow(tree, row);
         insertWithWeights(tree, row, majorKey, minorKey, weights);
     }
 
@@ -88,7 +88,7 @@ public final class Treaps {
         setThreshold(row, 0);
         readWeights(row);
         addWeights(row, weightChanges, -1);
-        unlinkWeightless(tree, row);
+        unlinkZeroWeightRow(tree, row);
     }
 
     /** Sets the weights of a row that is in a tree, and returns whether any of them grew. */
@@ -276,7 +276,7 @@ public final class Treaps {
         }
     }
 
-    private void unlinkWeightless(int tree, int row) {
+    private void unlinkZeroWeightRow(int tree, int row) {
         while (getLeft(row) != NO_ROW && getRight(row) != NO_ROW) {
             int side = computePriority(getLeft(row)) > computePriority(getRight(row)) ? LEFT : RIGHT;
             rotateUp(tree, getChild(row, side));

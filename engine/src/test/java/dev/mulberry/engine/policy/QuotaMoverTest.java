@@ -36,7 +36,7 @@ class QuotaMoverTest {
     @ParameterizedTest
     @CsvSource({"0, 5, 0", "3, 5, 0", "-1, 5, 0", "1, 0, 0", "1, -5, 0", "1, 5, 5", "1, 9223372036854775807, 40"})
     void scenario12ProposedTransferIsClamped(int recipient, long quantity, long expectedQuantity) {
-        assertThat(mover.transfer(posting, recipient, quantity)).isEqualTo(expectedQuantity);
+        assertThat(mover.transferShare(posting, recipient, quantity)).isEqualTo(expectedQuantity);
         mover.flush();
 
         assertThat(state.escrow().getShare(posting, 0)).isEqualTo(40 - expectedQuantity);
@@ -44,10 +44,10 @@ class QuotaMoverTest {
 
     @Test
     void unflushedProposalsCannotOverdrawTheShareTogether() {
-        long moved = mover.transfer(posting, 1, 30)
-                + mover.transfer(posting, 1, 6)
-                + mover.park(posting, 30)
-                + mover.transfer(posting, 2, 30);
+        long moved = mover.transferShare(posting, 1, 30)
+                + mover.transferShare(posting, 1, 6)
+                + mover.parkShare(posting, 30)
+                + mover.transferShare(posting, 2, 30);
         mover.flush();
 
         assertThat(moved).isEqualTo(40);

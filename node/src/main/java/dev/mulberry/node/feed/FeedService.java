@@ -34,7 +34,7 @@ public final class FeedService implements ShardService {
     /** The longest interval between the batches of a healthy gateway. */
     public static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final Logger LOG = LoggerFactory.getLogger(FeedService.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(FeedService.class);
     private static final long SUBSCRIPTION_TIMEOUT_NANOS = 4 * KEEPALIVE_INTERVAL_NANOS;
 
     private final List<Subscription> openSubscriptions = new ArrayList<>();
@@ -69,7 +69,7 @@ public final class FeedService implements ShardService {
         try {
             dispatchMessage(source, reader.openBatch(buffer, offset, length));
         } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
-            LOG.warn("Malformed message from {}", Address.formatAddress(source), e);
+            LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
             Subscription subscription = subscriptionsByGateway.get(source);
             if (subscription != null) {
                 subscription.close();

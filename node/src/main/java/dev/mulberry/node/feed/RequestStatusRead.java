@@ -119,7 +119,8 @@ final class RequestStatusRead {
     /** Decodes {@code logged} into {@link #event}, and returns whether it belongs to the answer. */
     private boolean addReports(LoggedEvent logged) {
         logged.decodeInto(event);
-        boolean matches = event.getInstrumentId() == instrumentId && (duplicate ? answersRequest() : mentionsRequest());
+        boolean matches =
+                event.getInstrumentId() == instrumentId && (duplicate ? answersRequest() : referencesRequest());
         if (matches) {
             reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), event);
         }
@@ -132,7 +133,7 @@ final class RequestStatusRead {
                         || (event.getType() == EventType.ORDER_CANCELLED && event.getTargetRequestId() == requestId));
     }
 
-    private boolean mentionsRequest() {
+    private boolean referencesRequest() {
         return event.getAccountId() == step.accountId()
                 ? (event.getRequestId() == requestId || event.getTargetRequestId() == requestId)
                 : event.get(EventField.POSTING_REQUEST_ID) == requestId;

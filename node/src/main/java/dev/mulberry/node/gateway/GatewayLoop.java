@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * cursor.
  */
 public final class GatewayLoop implements ClientAcceptor {
-    private static final Logger LOG = LoggerFactory.getLogger(GatewayLoop.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayLoop.class);
 
     /** Bounds the memory that a connection can take before it has authenticated. */
     private static final int MAX_LOGON_BYTES = 4096;
@@ -102,7 +102,7 @@ public final class GatewayLoop implements ClientAcceptor {
                             reader.decode(announcement).term());
                 }
             } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
-                LOG.warn("Malformed message from {}", Address.formatAddress(source), e);
+                LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
                 channel.resubscribe();
             }
         }

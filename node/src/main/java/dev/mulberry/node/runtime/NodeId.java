@@ -1,11 +1,12 @@
 package dev.mulberry.node.runtime;
 
+import dev.mulberry.protocol.Protocol;
 import java.util.regex.Pattern;
 
 /** Node identifiers, packed into an {@code int} as the site and the node's number there, and their names (a1, b2). */
 public final class NodeId {
     public static final int NONE = -1;
-    public static final int MAX_SITE_COUNT = 3;
+    public static final int MAX_SITE_COUNT = Protocol.MAX_SITE_COUNT;
     public static final int MAX_NUMBER = 255;
 
     private static final int SITE_SHIFT = 8;
@@ -53,6 +54,6 @@ public final class NodeId {
     }
 
     public static String formatSiteName(int site) {
-        return Character.toString('a' + site);
+        return Protocol.formatSite(site);
     }
 }

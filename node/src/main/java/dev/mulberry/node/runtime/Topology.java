@@ -1,12 +1,13 @@
 package dev.mulberry.node.runtime;
 
+import dev.mulberry.protocol.Protocol;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The immutable shape of a cluster: its sites, its shard count and the nodes that currently belong to it. */
 public final class Topology {
-    public static final int MAX_SHARD_COUNT = 64;
+    public static final int MAX_SHARD_COUNT = Protocol.MAX_SHARD_COUNT;
 
     /** The group id of a site's control group. A shard's group id is its shard id. */
     public static final int CONTROL_GROUP = MAX_SHARD_COUNT;

@@ -281,8 +281,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         return new EngineSettings(
                 defaults.site(),
                 defaults.siteCount(),
-                settings.scaleSize(defaults.minRememberedRequests(), 8),
-                Integer.highestOneBit(settings.scaleSize(defaults.maxRememberedRequests(), 128)),
+                settings.scaleSize(defaults.minRetainedRequests(), 8),
+                Integer.highestOneBit(settings.scaleSize(defaults.maxRetainedRequests(), 128)),
                 defaults.requestRetentionNanos(),
                 settings.scaleSize(defaults.maxLiveRows(), 256));
     }

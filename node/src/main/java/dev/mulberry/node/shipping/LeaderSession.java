@@ -4,6 +4,7 @@ import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -89,7 +90,7 @@ final class LeaderSession {
 
     long poll(long nowNanos) {
         if (nowNanos >= nextCheckNanos) {
-            nextCheckNanos = SiteExporter.computeNextTick(nowNanos, HEARTBEAT_INTERVAL_NANOS);
+            nextCheckNanos = Loop.computeNextTick(nowNanos, HEARTBEAT_INTERVAL_NANOS);
             runPeriodicChecks(nowNanos);
             isHeartbeatDue = true;
         }

@@ -69,14 +69,9 @@ final class SiteExporter {
             sendDeadlineNanos = hasSendableEvents() ? nowNanos : Loop.NO_DEADLINE;
         }
         if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
-            sendDeadlineNanos = computeNextTick(nowNanos, TICK_NANOS);
+            sendDeadlineNanos = Loop.computeNextTick(nowNanos, TICK_NANOS);
         }
         return sendDeadlineNanos;
-    }
-
-    /** Returns the first multiple of {@code intervalNanos} after {@code nowNanos}. */
-    static long computeNextTick(long nowNanos, long intervalNanos) {
-        return (nowNanos / intervalNanos + 1) * intervalNanos;
     }
 
     private void sendBatches(long nowNanos) {

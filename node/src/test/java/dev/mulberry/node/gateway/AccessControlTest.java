@@ -79,24 +79,26 @@ class AccessControlTest extends VenueFixture {
 
     @Test
     void letsNoDealerSeeOrChangeAnotherDealersPosting() {
-        FakeClient rival = venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
-        MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(rival));
+        FakeClient otherDealer =
+                venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
+        MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(otherDealer));
         venue.runMillis(100);
         buyUnits(trader, 1, 1);
         assertThat(dealer.getReportTypes()).containsExactly(POSTED, FILL);
-        assertThat(rival.reports).extracting(Report::accountId).containsOnly(2);
-        assertThat(rival.details).contains("only an operator can run commands");
+        assertThat(otherDealer.reports).extracting(Report::accountId).containsOnly(2);
+        assertThat(otherDealer.details).contains("only an operator can run commands");
     }
 
     @Test
     void refusesADropCopyToADealerAndTradingToAnOperator() {
-        FakeClient rival = venue.openConnection("a1").logOn("dealer-2", SECRET).subscribe(0, true);
+        FakeClient otherDealer =
+                venue.openConnection("a1").logOn("dealer-2", SECRET).subscribe(0, true);
         FakeClient operator =
                 venue.openConnection("a1").logOn("operator", SECRET).subscribe(0, true);
         operator.cancel(1, 0, 1);
         buyUnits(trader, 1, 1);
-        assertThat(rival.reasons).containsExactly(Reason.NOT_PERMITTED);
-        assertThat(rival.reports).isEmpty();
+        assertThat(otherDealer.reasons).containsExactly(Reason.NOT_PERMITTED);
+        assertThat(otherDealer.reports).isEmpty();
         assertThat(operator.reasons).containsExactly(Reason.NOT_PERMITTED);
     }
 

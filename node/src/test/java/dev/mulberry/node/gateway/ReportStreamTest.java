@@ -65,10 +65,10 @@ class ReportStreamTest extends VenueFixture {
 
     @Test
     void pausesASlowReaderWithoutDelayingOthersOrLosingReports() {
-        FakeClient neighbour = venue.connect("a1", "trader-2");
+        FakeClient otherTrader = venue.connect("a1", "trader-2");
         dealer.reading = false;
-        buyUnits(neighbour, 1, 3000);
-        assertThat(neighbour.reports).hasSize(3000);
+        buyUnits(otherTrader, 1, 3000);
+        assertThat(otherTrader.reports).hasSize(3000);
         assertThat(dealer.getUnsentBytes()).isLessThan(20_000);
 
         dealer.reading = true;

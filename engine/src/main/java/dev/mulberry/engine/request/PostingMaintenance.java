@@ -15,7 +15,7 @@ import dev.mulberry.engine.state.Scalar;
  * Logs what this site owes for a posting without a request: suspension, the report of in-doubt quota, the release of a
  * frozen reserve, and the close of a sold-out posting. A review is idempotent, so a needless one is harmless.
  */
-final class PostingDuties {
+final class PostingMaintenance {
     private final ShardState state;
     private final Postings postings;
     private final Escrow escrow;
@@ -29,7 +29,7 @@ final class PostingDuties {
     /** 1 if a frozen posting or a resting order may be waiting for this site's reserve to become usable. */
     private final Scalar awaitsReserve;
 
-    PostingDuties(ShardState state, EventLog log, QuotaMover mover) {
+    PostingMaintenance(ShardState state, EventLog log, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         escrow = state.escrow();
@@ -58,11 +58,11 @@ final class PostingDuties {
         awaitsReserve.set(mover.isReserveUsable() ? 0 : 1);
     }
 
-    void review(int posting) {
+    void reviewPosting(int posting) {
         escrow.applyTransitions(posting);
         boolean isHome = postings.getHome(posting) == localSite;
         if (isHome) {
-            reportDoubt(posting);
+            reportInDoubtQuota(posting);
         }
         if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN)) {
             state.pending()
@@ -86,14 +86,14 @@ final class PostingDuties {
     }
 
     /** Tells the dealer of in-doubt quota that no site has reported yet. */
-    void reportDoubt(int posting) {
-        if (postings.hasAnyFlag(posting, Postings.FLAG_DOUBT_UNREPORTED)) {
+    void reportInDoubtQuota(int posting) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
             log.append(beginEvent(EventType.IN_DOUBT, posting).set(EventField.QUANTITY, escrow.getInDoubt(posting)));
         }
     }
 
     private void releaseReserve(int posting) {
-        if (escrow.getReleasableReserve(posting) > 0 && mover.release(posting, localSite, Long.MAX_VALUE) == 0) {
+        if (escrow.getReleasableReserve(posting) > 0 && mover.releaseReserve(posting, localSite, Long.MAX_VALUE) == 0) {
             awaitUsableReserve();
         }
         mover.flush();

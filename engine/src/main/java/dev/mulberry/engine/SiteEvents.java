@@ -8,13 +8,13 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.Sites;
 
 /** Logs the events that this site owes its peers: acknowledgements, rollovers, and its votes to retire and admit. */
-final class SiteDuties {
+final class SiteEvents {
     private final ShardState state;
     private final Membership membership;
     private final EventLog log;
     private final int localSite;
 
-    SiteDuties(ShardState state, EventLog log) {
+    SiteEvents(ShardState state, EventLog log) {
         this.state = state;
         membership = state.membership();
         this.log = log;

@@ -14,7 +14,7 @@ import java.util.Map;
  * Checks the promises against the events of all sites in the real-time order of their creation. It reads only what
  * clients are told, and shares no logic with the ledger.
  */
-final class PromiseChecker {
+final class InvariantChecker {
     private record PostingName(int accountId, long requestId, int instrumentId, long site) {}
 
     private static final class Account {
