@@ -35,7 +35,7 @@ Comparisons with this commit must measure it again, alternately with the candida
 | `disk_bytes_per_request` | 895 | 765 | 779 |
 | `wan_bytes_per_request` | 92 | 86 | 86 |
 
-Fill latency is a hundred times the 5 ms requirement. The nodes use about 19 cores and the generator most of another 8,
+Fill latency is a hundred times the 5 ms target. The nodes use about 19 cores and the generator most of another 8,
 so the host has no slack, and the generator itself lags.
 
 ## The attempt before it

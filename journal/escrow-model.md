@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design had checked the reserve alone, without cancels, reductions or a lost site. The engine then changed
+An earlier model had checked the reserve alone, without cancels, reductions or a lost site. The engine then changed
 three things: acknowledgements make cancels and reductions final, a park takes effect only when chosen, and a fence waits
 for both votes to be acknowledged. Each change interacts with the other mechanisms, and random tests sample few of the
 orders in which three sites can import each other's events.

@@ -19,7 +19,7 @@ acknowledgement and commits. Replicas 1, 3 and 4 elect without the entry.
 **Count any three answers** (`COUNT_UNRECOVERED`). The entry is on 1, 2 and 3. Both 1 and 2 are rolled back and 3 is merely
 slow. Replica 1 hears from 2, 4 and 5.
 
-**Ask everyone** (`IGNORE_INCARNATIONS`). This was the starting design, with a second round to fence late acknowledgements,
+**Ask everyone** (`IGNORE_INCARNATIONS`). This was our first rule, with a second round to fence late acknowledgements,
 and it is sound for three. For five: the entry is on 1, 2 and 3, and 3 is rolled back. Replicas 4 and 5 answer. Replica 2 is
 rolled back, answers, and catches up. Then 1 is rolled back and answers. No more than two disks were ever bad at once, and
 none of the four answers has the entry. So the second round must check that every answer comes from the same incarnation as in

@@ -37,8 +37,8 @@ replicas at run time, and the question of how a wiped node learns which groups i
 - **Leader announcements counted as malformed.** They share a schema with state transfer. The simulator's coverage
   counts showed 1,300 "malformed" messages per seed on healthy nodes.
 
-## A deviation from the starting design
+## Failure detection
 
-It asked for one failure detector per peer. Each group has its own election timer instead, with heartbeats on a common
+We considered one failure detector per peer. Each group has its own election timer instead, with heartbeats on a common
 50 ms grid, so that a loop makes one write per peer per tick. A connection reset starts all elections at once. A timer
 per group also notices one stalled loop on a node whose other loops still answer.
