@@ -4,7 +4,7 @@
 
 One virtual machine per node, 70 ms between sites, system clocks set from −280 to +280 ms, 64 shards, TLS and fsync on.
 Traffic passes through user-space tunnels on the nodes' own cores, so an answer takes 20 to 50 ms at the median even without
-faults. These runs show behaviour, not the product's latency. Each was made once, on the code of the hour.
+faults. These runs show behaviour, not the product's latency. Each was made once, on the commit that was current then.
 
 ## Crashes and clocks
 
