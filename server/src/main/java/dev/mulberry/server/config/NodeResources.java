@@ -61,7 +61,8 @@ public record NodeResources(
             options.addAll(
                     List.of("-Xms" + heapMebibytes + "m", "-XX:+AlwaysPreTouch", "-XX:+UseCompactObjectHeaders"));
             if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
-                options.add("-XX:+UseTransparentHugePages");
+                // Where the kernel gives ZGC's heap no huge pages, compiled code still gets them, so it is no warning.
+                options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error"));
             }
         }
         options.addAll(extraJvmOptions);

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * and a failed sync lose them.
  */
 public final class MemoryFileSystem implements FileSystem {
-    private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
+    private final NavigableMap<String, MemoryFile> files = new ConcurrentSkipListMap<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long remainingChangeCount = Long.MAX_VALUE;
     private boolean shouldFailNextSync;

@@ -29,6 +29,9 @@ final class LocalClusterFile {
     private static final int MIN_PORT = 21_000;
     private static final int MAX_PORT = 32_000;
 
+    /** More loops would leave too few CPUs for the log writers and background threads of all nodes. */
+    private static final int MAX_CORES_PER_NODE = 6;
+
     private LocalClusterFile() {}
 
     static ClusterConfiguration writeFiles(LocalClusterOptions options) throws IOException {
@@ -69,7 +72,7 @@ final class LocalClusterFile {
     /** Divides the machine evenly among the nodes and one load generator. */
     private static Map<String, String> computeDefaults(LocalClusterOptions options) {
         int shareCount = options.getNodeIds().size() + 1;
-        int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / shareCount);
+        int coreCount = Math.clamp(Runtime.getRuntime().availableProcessors() / shareCount, 1, MAX_CORES_PER_NODE);
         long memoryMebibytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         Map<String, String> defaults = new TreeMap<>(Map.of(
