@@ -88,7 +88,10 @@ class TradingDayRehearsal {
         restartNode("b2");
         venue.getCluster().waitUntilReady(Duration.ofMinutes(2));
         for (NodeConfiguration node : venue.getCluster().getConfiguration().nodes()) {
-            runCommand("node", "drain", node.getName());
+            // A drain is refused while another node lags, which on a busy host can follow its undrain.
+            for (int attempt = 1; tryCommand("node", "drain", node.getName()) != 0; attempt++) {
+                assertThat(attempt).isLessThan(10);
+            }
             restartNode(node.getName());
             runCommand("node", "undrain", node.getName());
         }
@@ -178,10 +181,14 @@ class TradingDayRehearsal {
     }
 
     private void runCommand(String... arguments) throws Exception {
+        assertThat(tryCommand(arguments)).as("exit code").isZero();
+    }
+
+    private int tryCommand(String... arguments) throws Exception {
         Process process = prepareCommand(arguments).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         System.out.println("$ mulberry " + String.join(" ", arguments) + "\n" + output);
-        assertThat(process.waitFor()).as(output).isZero();
+        return process.waitFor();
     }
 
     private ProcessBuilder prepareCommand(String... arguments) {

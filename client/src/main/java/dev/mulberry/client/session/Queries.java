@@ -27,8 +27,10 @@ import dev.mulberry.protocol.RequestStatusDecoder;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryEncoder;
+import dev.mulberry.protocol.Side;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +43,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class Queries {
     /** One page of instruments, and the number that the venue has. */
     public record InstrumentPage(List<Instrument> instruments, int instrumentCount) {}
+
+    private static final Comparator<PostingQuota> BY_SIDE_AND_BEST_PRICE = Comparator.comparing(PostingQuota::side)
+            .thenComparingLong(posting -> posting.side() == Side.BUY ? -posting.price() : posting.price());
 
     private Queries() {}
 
@@ -137,7 +142,10 @@ public final class Queries {
                 observeCursor(cursors, quota::cursor);
                 quota.postings().forEach(row -> postings.add(decodePosting(row)));
                 if (quota.last() == BooleanType.TRUE) {
-                    getResult().complete(List.copyOf(postings));
+                    getResult()
+                            .complete(postings.stream()
+                                    .sorted(BY_SIDE_AND_BEST_PRICE)
+                                    .toList());
                 }
             }
         };
