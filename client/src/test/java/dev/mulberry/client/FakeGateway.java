@@ -6,6 +6,8 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.StreamPositionsEncoder;
+import dev.mulberry.protocol.SubscribeReportsDecoder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,6 +73,10 @@ final class FakeGateway implements AutoCloseable {
                     .nodeId(1)
                     .siteCount((short) 3)
                     .shardCount((short) 1));
+        } else if (frame.getTemplateId() == SubscribeReportsDecoder.TEMPLATE_ID) {
+            StreamPositionsEncoder positions = writer.beginFrame(new StreamPositionsEncoder());
+            positions.cursorsCount(1).next().shard((short) 0).putCursor(0, 0, 0);
+            writer.endFrame(positions);
         } else if (frame.getTemplateId() == OrderDecoder.TEMPLATE_ID) {
             orderScript.accept(frame.decode(new OrderDecoder()), writer);
         }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -94,8 +95,10 @@ class MulberryClientTest {
 
     @Test
     void closingFailsAnUnansweredRequestAsUnknown() throws Exception {
-        RequestHandle handle =
-                connect(SessionListener.NONE, (order, writer) -> {}).submit(Order.buy(1, BOND, 100, 5));
+        CompletableFuture<Long> receivedId = new CompletableFuture<>();
+        RequestHandle handle = connect(SessionListener.NONE, (order, writer) -> receivedId.complete(order.requestId()))
+                .submit(Order.buy(1, BOND, 100, 5));
+        assertThat(receivedId.get()).isEqualTo(1);
 
         client.close();
 

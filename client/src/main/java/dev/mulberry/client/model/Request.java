@@ -1,11 +1,18 @@
 package dev.mulberry.client.model;
 
+import dev.mulberry.protocol.Instrument;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A request that changes the venue. Its id must be positive and rise per account; sending the same id again repeats the
  * answer instead of the effect.
  */
 public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
     long requestId();
+
+    /** Returns null only for a mass cancel of every instrument. */
+    @Nullable
+    Instrument instrument();
 
     /** Returns whether any site may execute this request. Every other request belongs to the site it first went to. */
     default boolean isCancel() {

@@ -37,6 +37,10 @@ final class Cursors {
         return new ResumeToken(startedShardMask, positions);
     }
 
+    boolean isStarted(int shard) {
+        return (startedShardMask & (1L << shard)) != 0;
+    }
+
     boolean isDelivered(int shard, int origin, long position) {
         return position <= positions[getSlot(shard, origin, DELIVERED)];
     }
@@ -84,7 +88,7 @@ final class Cursors {
     void encodeSubscription(SubscribeReportsEncoder encoder, int shardCount) {
         SubscribeReportsEncoder.CursorsEncoder cursors = encoder.cursorsCount(shardCount);
         for (int shard = 0; shard < shardCount; shard++) {
-            if ((startedShardMask & (1L << shard)) != 0) {
+            if (isStarted(shard)) {
                 cursors.next().shard((short) shard);
                 for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
                     cursors.cursor(origin, positions[getSlot(shard, origin, DELIVERED)]);

@@ -63,14 +63,20 @@ final class PendingRequests {
     /** A mass cancel has no final report, but the next one of the same scope supersedes it. */
     private final Map<Optional<Instrument>, Request> acceptedMassCancelsByScope = new LinkedHashMap<>();
 
+    /** Requests whose shard's stream has no known start yet. After a reconnection their reports would be skipped. */
+    private final List<Entry> heldEntries = new ArrayList<>();
+
+    private final Cursors cursors;
     private final RequestEncoder encoder;
     private final SessionOptions options;
     private final SessionListener listener;
     private final List<Entry> rejectedEntries = new ArrayList<>();
     private long nextRetryNanos = Long.MAX_VALUE;
     private long nextScanNanos;
+    private boolean subscribed;
 
     PendingRequests(Cursors cursors, SessionOptions options, SessionListener listener) {
+        this.cursors = cursors;
         this.encoder = new RequestEncoder(cursors);
         this.options = options;
         this.listener = listener;
@@ -119,6 +125,7 @@ final class PendingRequests {
             return false;
         }
         entry.repeatedThroughTimestamp = timestamp;
+        entry.uncertain = true;
         recordCancelState(requestId, entry, terminal);
         if (terminal) {
             entriesById.remove(requestId);
@@ -171,10 +178,15 @@ final class PendingRequests {
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
-    void resendRequests(@Nullable FrameWriter writer) {
-        if (writer != null) {
-            selectEntries(entry -> !entry.inFlight).forEach(entry -> sendEntry(entry, writer));
-        }
+    void onConnected(FrameWriter writer, boolean subscribedToReports) {
+        subscribed = subscribedToReports;
+        heldEntries.clear();
+        rejectedEntries.clear();
+        selectEntries(entry -> !entry.inFlight).forEach(entry -> sendEntry(entry, writer));
+    }
+
+    void sendHeldRequests(@Nullable FrameWriter writer) {
+        sendAndClear(heldEntries, writer);
     }
 
     void abandonRequests(Predicate<Request> filter, String detail) {
@@ -185,16 +197,18 @@ final class PendingRequests {
     /** Expires and retries requests, and returns the next deadline. */
     long poll(@Nullable FrameWriter writer, long nowNanos) {
         if (nowNanos >= nextRetryNanos) {
-            rejectedEntries.stream()
-                    .filter(entry -> !entry.inFlight && entry.equals(entriesById.get(entry.request.requestId())))
-                    .forEach(entry -> sendEntry(entry, writer));
-            rejectedEntries.clear();
+            sendAndClear(rejectedEntries, writer);
         }
         nextRetryNanos =
                 rejectedEntries.isEmpty() ? Long.MAX_VALUE : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
         if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
             nextScanNanos = nowNanos + options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
             for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
+                if (expired.repeatedThroughTimestamp != 0) {
+                    // It was answered, and is merely not final, as a resting order is.
+                    entriesById.remove(expired.request.requestId());
+                    continue;
+                }
                 abandonEntry(
                         expired,
                         Reason.UNAVAILABLE,
@@ -216,15 +230,31 @@ final class PendingRequests {
         return nowNanos >= entry.expiryNanos && (!entry.request.isCancel() || entry.repeatedThroughTimestamp != 0);
     }
 
+    private void sendAndClear(List<Entry> entries, @Nullable FrameWriter writer) {
+        List<Entry> waiting = List.copyOf(entries);
+        entries.clear();
+        for (Entry entry : waiting) {
+            if (!entry.inFlight && entry.equals(entriesById.get(entry.request.requestId()))) {
+                sendEntry(entry, writer);
+            }
+        }
+    }
+
     private void sendEntry(Entry entry, @Nullable FrameWriter writer) {
-        if (writer != null) {
+        if (writer == null) {
+            return;
+        }
+        Instrument instrument = entry.request.instrument();
+        if (subscribed && instrument != null && !cursors.isStarted(instrument.shard())) {
+            heldEntries.add(entry);
+        } else {
             encoder.encodeRequest(entry.request, writer);
             entry.inFlight = true;
         }
     }
 
     private void abandonEntry(Entry entry, Reason reason, String detail) {
-        if (entriesById.remove(entry.request.requestId()) == null || entry.repeatedThroughTimestamp != 0) {
+        if (entriesById.remove(entry.request.requestId()) == null) {
             return;
         }
         if ((entry.uncertain || entry.inFlight) && reason != Reason.OUTCOME_UNKNOWN) {

@@ -153,7 +153,8 @@ public final class SessionCore {
         @Override
         public void onActivated(LogonDetails newLogon, FrameWriter writer) {
             logon = newLogon;
-            if (newLogon.role() != AccountRole.OPERATOR || options.isDropCopy()) {
+            boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();
+            if (subscribes) {
                 SubscribeReportsEncoder subscription = writer.beginFrame(new SubscribeReportsEncoder())
                         .cancelOnDisconnectMillis(
                                 (int) options.getCancelOnDisconnect().toMillis())
@@ -161,7 +162,7 @@ public final class SessionCore {
                 cursors.encodeSubscription(subscription, newLogon.shardCount());
                 writer.endFrame(subscription);
             }
-            requests.resendRequests(writer);
+            requests.onConnected(writer, subscribes);
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
         }
@@ -182,7 +183,10 @@ public final class SessionCore {
             switch (frame.getTemplateId()) {
                 case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));
                 case ConfirmationDecoder.TEMPLATE_ID -> reports.onConfirmation(frame);
-                case StreamPositionsDecoder.TEMPLATE_ID -> reports.onStreamPositions(frame);
+                case StreamPositionsDecoder.TEMPLATE_ID -> {
+                    reports.onStreamPositions(frame);
+                    requests.sendHeldRequests(links.getWriter());
+                }
                 case LogClosedDecoder.TEMPLATE_ID -> reports.onLogClosed(frame);
                 case RequestRejectedDecoder.TEMPLATE_ID -> {
                     frame.decode(requestRejected);

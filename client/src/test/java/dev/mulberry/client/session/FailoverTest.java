@@ -20,6 +20,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends SessionFixture {
     @Test
+    void holdsARequestUntilItsReportsCanBeResumed() {
+        site.startsStreams = false;
+        startSession(OPTIONS);
+        sendOrder(1);
+        assertThat(site.getActive().requestIds).isEmpty();
+
+        site.getActive().sendStreamPosition(5);
+        advanceMillis(2);
+
+        assertThat(site.getActive().requestIds).containsExactly(1L);
+    }
+
+    @Test
     void resendsInOrderOnTheStandbyWithoutAHandshake() {
         startSession(OPTIONS);
         LongStream.rangeClosed(1, 4).forEach(this::sendOrder);

@@ -43,6 +43,7 @@ final class FakeSite implements Connector {
     final List<FakeConnection> connections = new ArrayList<>();
     final NodeState[] nodeStates = {NodeState.RUNNING, NodeState.RUNNING, NodeState.RUNNING};
     int site;
+    boolean startsStreams = true;
 
     FakeSite(int site) {
         this.site = site;
@@ -175,6 +176,9 @@ final class FakeSite implements Connector {
                 case SubscribeReportsDecoder.TEMPLATE_ID -> {
                     SubscribeReportsDecoder subscription = frame.decode(new SubscribeReportsDecoder());
                     subscribed = true;
+                    if (startsStreams) {
+                        sendStreamPosition(0);
+                    }
                     subscription.cursors().forEach(row -> resumeCursor = ShardQuery.readCursor(row::cursor));
                     subscription.unconfirmed().forEach(row -> unconfirmedPositions.add(row.position()));
                 }

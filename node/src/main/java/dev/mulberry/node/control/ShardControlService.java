@@ -56,7 +56,7 @@ final class ShardControlService implements ShardService {
             proposeDifference(data, shard.getEngine());
         }
         // A common grid lets all shards of a loop share one wake-up.
-        return (nowNanos / CHECK_INTERVAL_NANOS + 1) * CHECK_INTERVAL_NANOS;
+        return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
     }
 
     private void proposeDifference(ReferenceData data, ShardEngine engine) {
