@@ -2,7 +2,6 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangeResult;
-import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
@@ -45,9 +44,7 @@ final class SiteCommand {
                     .join();
             printNote("Ordered: "
                     + ControlJson.decodeValue(result, ChangeResult.class).summary());
-            ClusterStatus status =
-                    ControlJson.decodeValue(session.runOperatorCommand("status").join(), ClusterStatus.class);
-            return status.sites().get(getTarget()).incarnation();
+            return readLinks(session).sites().get(getTarget()).incarnation();
         }
 
         /** Waits until every shard of both other sites reports a link to the target that meets {@code isComplete}. */
@@ -80,6 +77,11 @@ final class SiteCommand {
         @Override
         int runSession(Session session) throws InterruptedException {
             SiteLinkReport before = readLinks(session);
+            if (before.hasJoiningPeer(getTarget())) {
+                throw new IllegalStateException(
+                        "another site's join is incomplete and needs site " + NodeId.formatSiteName(getTarget())
+                                + ". Retiring that site now would block the join for good");
+            }
             if (!force
                     && before.countShards(getTarget(), link -> link.condition() == Condition.HEALTHY)
                             == before.shardCount()) {

@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
@@ -15,8 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The link statuses of all shard leaders that answered a {@code status} command. */
-record SiteLinkReport(int shardCount, List<SiteLinkStatus> links) {
-    private record StatusJson(int shardCount, List<NodeJson> nodes) {}
+record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<SiteLinkStatus> links) {
+    private record StatusJson(int shardCount, List<ClusterStatus.SiteRow> sites, List<NodeJson> nodes) {}
 
     private record NodeJson(SectionsJson sections) {}
 
@@ -26,6 +27,7 @@ record SiteLinkReport(int shardCount, List<SiteLinkStatus> links) {
         StatusJson status = ControlJson.decodeValue(statusJson, StatusJson.class);
         return new SiteLinkReport(
                 status.shardCount(),
+                status.sites(),
                 status.nodes().stream()
                         .flatMap(node -> node.sections().siteLinks().stream())
                         .toList());
@@ -40,6 +42,13 @@ record SiteLinkReport(int shardCount, List<SiteLinkStatus> links) {
         return reportersByShard.values().stream()
                 .filter(reporters -> reporters.size() == 2)
                 .count();
+    }
+
+    /** Returns whether one of the two sites other than {@code site} has not seen the other's ordered join complete. */
+    boolean hasJoiningPeer(int site) {
+        return links.stream()
+                .filter(link -> link.site() != site && link.localSite() != site)
+                .anyMatch(link -> link.incarnation() < sites.get(link.site()).incarnation());
     }
 
     /** Returns one row for each pair of sites, with the worst of its shards' states and the sum of their quantities. */
