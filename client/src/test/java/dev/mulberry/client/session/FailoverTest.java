@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends SessionFixture {
@@ -57,13 +58,13 @@ class FailoverTest extends SessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void leavesAPausedNodeAtTheFailoverTimeout(boolean standby) {
-        startSession(OPTIONS.withStandbyConnection(standby));
+    @CsvSource({"true,200", "false,200", "true,60"})
+    void leavesAPausedNodeAtTheFailoverTimeout(boolean standby, int timeoutMillis) {
+        startSession(OPTIONS.withStandbyConnection(standby).withFailoverTimeout(Duration.ofMillis(timeoutMillis)));
         site.setActiveNodeState(NodeState.PAUSED);
         sendOrder(1);
 
-        advanceMillis(210);
+        advanceMillis(timeoutMillis + 10);
 
         assertThat(site.getActive().requestIds).containsExactly(1L);
     }
