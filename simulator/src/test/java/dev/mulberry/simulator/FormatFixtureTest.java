@@ -1,0 +1,145 @@
+package dev.mulberry.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.HistoryPage;
+import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.PostingQuota;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.HistoryView;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.runtime.Cluster;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Recorder;
+import dev.mulberry.simulator.runtime.Scheduler;
+import dev.mulberry.simulator.runtime.SessionDriver;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts a cluster on data directories that an earlier release wrote. A fixture is never regenerated: a change that
+ * breaks one needs a new format version and a reader for the old. docs/formats.md says how to add the next fixture.
+ */
+class FormatFixtureTest {
+    private static final ClusterSettings SETTINGS = ClusterSettings.DEFAULT;
+    private static final int POSTING_COUNT = 40;
+    private static final int POSTING_QUANTITY = 90;
+    private static final int ORDER_QUANTITY = 7;
+    /** Later than every timestamp in a fixture. */
+    private static final Duration RESTART_TIME = Duration.ofMinutes(10);
+
+    @ParameterizedTest
+    @ValueSource(strings = "/format-version-1.zip")
+    void clusterFindsEveryAccountPostingAndFill(String fixture) throws IOException {
+        Scheduler scheduler = new Scheduler(1);
+        Cluster cluster = new Cluster(SETTINGS, scheduler, new Recorder(scheduler, null), _ -> List.of());
+        loadDisks(cluster, FormatFixtureTest.class.getResourceAsStream(fixture));
+        scheduler.runFor(RESTART_TIME);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        for (int site = 0; site < SETTINGS.getSiteCount(); site++) {
+            ReferenceData data =
+                    cluster.getNodes(site).getFirst().getNode().getContext().getReferenceData();
+            Instrument instrument = data.findInstrument("BOND0");
+            SessionDriver dealer = new SessionDriver(cluster, site, "dealer-1", SessionListener.NONE);
+            CompletableFuture<List<PostingQuota>> postings = dealer.sendQuery(Queries.readQuota(instrument));
+            List<HistoryPage.Event> events = readHistory(scheduler, dealer);
+
+            assertThat(data.getAccounts()).hasSize(33);
+            assertThat(postings.resultNow())
+                    .hasSize(POSTING_COUNT)
+                    .allMatch(posting -> posting.issued() == POSTING_QUANTITY && posting.filled() == ORDER_QUANTITY);
+            assertThat(events)
+                    .filteredOn(event -> event.type().equals("POSTED"))
+                    .hasSize(POSTING_COUNT);
+            assertThat(events).filteredOn(event -> event.type().equals("FILL")).hasSize(POSTING_COUNT);
+        }
+        assertThat(cluster.getNodes()).allMatch(node -> node.getNode().isReady());
+        assertThat(cluster.getCoverage()).doesNotContainKeys("node.snapshots_damaged", "node.history_pages_fetched");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "fixture.path", matches = ".+")
+    void writeFixture() throws IOException {
+        Simulation simulation = Simulation.start(SETTINGS);
+        Instrument instrument = simulation.getInstruments().getFirst();
+        SimulatedClient dealer = simulation.connectDealer("a");
+        List<SimulatedClient> traders = List.of(simulation.connectTrader("b"), simulation.connectTrader("c"));
+        for (int i = 0; i < POSTING_COUNT; i++) {
+            long price = SimulatedClient.DEFAULT_PRICE - i;
+            dealer.send(id -> Post.offer(id, instrument, price, POSTING_QUANTITY));
+            simulation.runFor(Duration.ofMillis(100));
+            simulation.awaitOutcome(traders.get(i % 2).send(id -> Order.buy(id, instrument, price, ORDER_QUANTITY)));
+        }
+        // A refused order adds entries that no snapshot covers yet.
+        while (!simulation.getLiveNodes().stream().allMatch(FormatFixtureTest::hasSnapshotsAndLaterEntries)) {
+            simulation.awaitOutcome(traders.getFirst().send(id -> Order.buy(id, instrument, 1, 1)));
+            simulation.runFor(Duration.ofMillis(300));
+        }
+        try (ZipOutputStream zip =
+                new ZipOutputStream(Files.newOutputStream(Path.of(System.getProperty("fixture.path"))))) {
+            for (SimulatedNode node : simulation.getLiveNodes()) {
+
+                for (String path : node.getDisk().listPaths("")) {
+                    zip.putNextEntry(new ZipEntry(node + "/" + path));
+                    zip.write(node.getDisk().getContents(path));
+                }
+            }
+        }
+    }
+
+    private static boolean hasSnapshotsAndLaterEntries(SimulatedNode node) {
+        ReplicaStatus status = node.getNode().getReplicaStatuses().getStatus(0);
+        return node.getDisk().listPaths("snapshots/").size() == 2
+                && status.raft().appliedIndex() > status.snapshotIndex();
+    }
+
+    private static void loadDisks(Cluster cluster, InputStream fixture) throws IOException {
+        cluster.getNodes().forEach(node -> node.replaceDisk(new MemoryFileSystem()));
+        try (ZipInputStream zip = new ZipInputStream(fixture)) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                String[] nodeAndPath = entry.getName().split("/", 2);
+                cluster.getNode(NodeId.parseName(nodeAndPath[0]))
+                        .getDisk()
+                        .setContents(nodeAndPath[1], zip.readAllBytes());
+            }
+        }
+    }
+
+    private static List<HistoryPage.Event> readHistory(Scheduler scheduler, SessionDriver session) {
+        List<HistoryPage.Event> events = new ArrayList<>();
+        HistoryQuery query = HistoryQuery.ofShard(0, HistoryView.LIVE);
+        HistoryPage page;
+        do {
+            CompletableFuture<HistoryPage> answer = session.sendQuery(Queries.readHistory(query));
+            scheduler.runFor(Duration.ofMillis(200));
+            page = answer.resultNow();
+            events.addAll(page.events());
+            query = query.withAfter(page.nextCursor());
+        } while (!page.endReached());
+        return events;
+    }
+}
