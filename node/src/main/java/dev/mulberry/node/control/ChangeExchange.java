@@ -201,7 +201,8 @@ final class ChangeExchange {
     }
 
     private void fetchIfBehind(int site, long nowNanos) {
-        if (!fetchesFrom(site)) {
+        // A late batch can reach a restarted node before any head, when there is nothing to compare with.
+        if (!fetchesFrom(site) || getLeaderId(site) == NodeId.NONE) {
             return;
         }
         Source source = sources.get(site);
