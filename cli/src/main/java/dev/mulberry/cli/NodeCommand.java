@@ -4,6 +4,7 @@ import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.ServerProcess;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.deployment.DeploymentFiles;
 import dev.mulberry.server.os.Posix;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs or prepares one node of a real deployment. */
 @Command(
@@ -45,9 +47,21 @@ final class NodeCommand implements Callable<Integer> {
                 "Prepare a node's empty data directory, once, when a cluster or a replacement site is created.",
                 "Do not run it for a node that is added later or that lost its disk: such a node copies its peers' data."
             })
-    void bootstrapNode(@Mixin NodeSelection target) throws IOException {
+    void bootstrapNode(
+            @Mixin NodeSelection target,
+            @Option(
+                            names = "--new-site",
+                            description =
+                                    "Also accept a node that was added later, because its whole site is being created.")
+                    boolean newSite)
+            throws IOException {
         ClusterConfiguration cluster = target.readCluster();
         NodeConfiguration node = target.getNode(cluster);
+        if (!newSite && DeploymentFiles.isAddedNode(cluster, node)) {
+            throw new IllegalStateException("node " + node.getName()
+                    + " was added to an existing site, where bootstrapped nodes would form a second group for some shards."
+                    + " Start it without a bootstrap or, if every node of its site starts empty, give --new-site");
+        }
         new ServerProcess(cluster.file(), node.getName()).bootstrapNode();
         System.out.println("Bootstrapped node " + node.getName() + " in " + node.dataDirectory());
     }

@@ -20,6 +20,7 @@ import java.util.Objects;
  */
 public final class DeploymentFiles {
     private static final String UNIT_FILE_NAME = "mulberry.service";
+    private static final String ADDED_FILE_NAME = "added-node";
 
     private DeploymentFiles() {}
 
@@ -27,8 +28,13 @@ public final class DeploymentFiles {
     public static ClusterConfiguration writeFiles(Path clusterFile, Path outputDirectory) throws IOException {
         ClusterConfiguration requested = ClusterConfiguration.read(clusterFile);
         Path file = Files.createDirectories(outputDirectory).resolve(ClusterConfiguration.FILE_NAME);
-        if (Files.exists(file)) {
-            requested.requireSameShape(ClusterConfiguration.read(file).topology());
+        ClusterConfiguration previous = Files.exists(file) ? ClusterConfiguration.read(file) : requested;
+        requested.requireSameShape(previous.topology());
+        for (NodeConfiguration node : requested.nodes()) {
+            if (previous.findNode(node.nodeId()).isEmpty()) {
+                Path directory = Files.createDirectories(getNodeDirectory(previous, node));
+                Files.writeString(directory.resolve(ADDED_FILE_NAME), "This node joins a site that already exists.\n");
+            }
         }
         ClusterConfiguration cluster = ClusterConfiguration.read(Files.copy(clusterFile, file, REPLACE_EXISTING));
         ClusterCredentials.createMissingFiles(cluster);
@@ -40,6 +46,12 @@ public final class DeploymentFiles {
 
     public static Path getNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) {
         return cluster.file().resolveSibling("nodes").resolve(node.getName());
+    }
+
+    /** Returns whether {@code node} was added after the first run. {@code cluster} is the node's copy or the operator's. */
+    public static boolean isAddedNode(ClusterConfiguration cluster, NodeConfiguration node) {
+        return Files.exists(cluster.file().resolveSibling(ADDED_FILE_NAME))
+                || Files.exists(getNodeDirectory(cluster, node).resolve(ADDED_FILE_NAME));
     }
 
     private static void writeNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {

@@ -1,0 +1,50 @@
+package dev.mulberry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BootstrapCommandTest {
+    private static final String FIRST_CLUSTER = """
+            [cluster]
+            replica_count = 1
+            [defaults]
+            data_directory = "data/{name}"
+            log_mib = 64
+            [nodes]
+            a1 = { host = "a1.example" }
+            """;
+
+    private final StringWriter errors = new StringWriter();
+
+    @Test
+    void refusesANodeThatWasAddedLaterUnlessItsSiteIsNew(@TempDir Path directory) throws IOException {
+        String grownCluster = FIRST_CLUSTER + "a2 = { host = \"a2.example\" }\n";
+        for (String cluster : new String[] {FIRST_CLUSTER, grownCluster, grownCluster}) {
+            Path file = Files.writeString(directory.resolve("input.toml"), cluster);
+            assertThat(runCommand("init", "--config=" + file, "--output-directory=" + directory))
+                    .isZero();
+        }
+        String firstNodeFile = "--config=" + directory.resolve("nodes/a1/cluster.toml");
+        String addedNodeFile = "--config=" + directory.resolve("nodes/a2/cluster.toml");
+
+        assertThat(runCommand("node", "bootstrap", firstNodeFile, "--name=a1")).isZero();
+        assertThat(runCommand("node", "bootstrap", addedNodeFile, "--name=a2")).isOne();
+        assertThat(errors.toString()).contains("added to an existing site", "--new-site");
+        assertThat(directory.resolve("nodes/a2/data")).doesNotExist();
+        assertThat(runCommand("node", "bootstrap", addedNodeFile, "--name=a2", "--new-site"))
+                .isZero();
+    }
+
+    private int runCommand(String... arguments) {
+        return MulberryCommand.createCommandLine()
+                .setErr(new PrintWriter(errors))
+                .execute(arguments);
+    }
+}
