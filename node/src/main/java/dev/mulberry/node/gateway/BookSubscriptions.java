@@ -199,6 +199,7 @@ final class BookSubscriptions {
             ShardProgress progress = channels.get(key.instrument().shard()).getProgress();
             Rejection failure = progress.checkWait(subscriber.requiredCursor, nowNanos - subscriber.dueNanos);
             if (failure != null) {
+                progress.sendPassedCutoffs(subscriber.session, subscriber.requiredCursor);
                 subscriber.session.rejectQuery(subscriber.queryId, failure);
                 removeSubscription(subscriber.session, subscriber.queryId);
             } else if (bookCursor.covers(subscriber.requiredCursor)) {

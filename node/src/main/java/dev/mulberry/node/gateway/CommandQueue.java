@@ -82,6 +82,7 @@ final class CommandQueue {
             command.streamPosition = stream.delivered.get(context.getNode().getSite());
         }
         if (progress.isLost(command.requiredCursor)) {
+            progress.sendPassedCutoffs(command.getSession(), command.requiredCursor);
             context.rejectCommand(command, ShardProgress.HISTORY_LOST);
         } else if (started && progress.getCursor().covers(command.requiredCursor)) {
 
@@ -132,7 +133,11 @@ final class CommandQueue {
 
     void onDuplicate(long commandNumber, long firstPosition, DuplicateListener listener) {
         PendingCommand command = findInFlight(commandNumber);
-        if (command != null && command.massCancel == null && firstPosition <= command.streamPosition) {
+        if (command == null || command.massCancel != null) {
+            return;
+        }
+        command.cancelTargetId = PendingCommand.NO_TARGET;
+        if (firstPosition <= command.streamPosition) {
             listener.onDuplicate(shardId, command, firstPosition);
         }
     }
@@ -140,15 +145,7 @@ final class CommandQueue {
     void onCancelDeferred(long commandNumber, long targetRequestId) {
         PendingCommand command = findInFlight(commandNumber);
         if (command != null && command.massCancel == null) {
-            Session session = command.getSession();
-            new ReportWriter(shardId, false)
-                    .writeDeferredCancel(
-                            session.getOutput(),
-                            context.getNode().getSite(),
-                            session.getReportAccountId(),
-                            command.instrumentId,
-                            command.requestId,
-                            targetRequestId);
+            acknowledgeCancel(command, targetRequestId);
         }
     }
 
@@ -198,7 +195,25 @@ final class CommandQueue {
                 && (command.transmitted || session.getDisconnectTimeoutMillis() > 0);
     }
 
+    private void acknowledgeCancel(PendingCommand command, long targetRequestId) {
+        command.cancelTargetId = PendingCommand.NO_TARGET;
+        Session session = command.getSession();
+        new ReportWriter(shardId, false)
+                .writeDeferredCancel(
+                        session.getOutput(),
+                        context.getNode().getSite(),
+                        session.getReportAccountId(),
+                        command.instrumentId,
+                        command.requestId,
+                        targetRequestId);
+    }
+
     private void completeCommand(PendingCommand command) {
+        // The logged answer would wait behind the replay, which can take seconds on a saturated shard.
+        if (command.cancelTargetId != PendingCommand.NO_TARGET
+                && command.getSession().getStream(shardId).state == ReportStream.State.REPLAYING) {
+            acknowledgeCancel(command, command.cancelTargetId);
+        }
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
         if (massCancel != null && --massCancel.remainingShardCount == 0) {
             FrameWriter output = command.getSession().getOutput();

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingCommand {
     static final long UNKNOWN_POSITION = -1;
+    static final long NO_TARGET = 0;
 
     private static final int MAX_COMMAND_BYTES = 64;
 
@@ -27,6 +28,9 @@ final class PendingCommand {
     long requestId;
     int instrumentId;
     boolean cancel;
+
+    /** The target of a cancel that is accepted once it is applied, or {@link #NO_TARGET}. */
+    long cancelTargetId;
 
     @Nullable
     MassCancelProgress massCancel;

@@ -221,6 +221,7 @@ final class QueryHandler {
         void routeToShard(int shardId, @Nullable Rejection argumentRejection) {
             if (validateArguments(
                     selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
+                channels.get(shardId).getProgress().sendPassedCutoffs(session, cursor);
                 FrameWriter copy = copyFrame(query.buffer());
                 int accountId = session.isOperator()
                         ? ReportWriter.ALL_ACCOUNTS

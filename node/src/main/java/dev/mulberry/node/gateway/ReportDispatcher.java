@@ -9,7 +9,6 @@ import dev.mulberry.node.feed.codec.LiveEventDecoder;
 import dev.mulberry.node.feed.codec.ReplayPageDecoder;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.FrameWriter;
-import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.StreamPositionsEncoder;
@@ -61,9 +60,9 @@ final class ReportDispatcher {
             long deliveredPosition = progress.clampToCutoff(origin, stream.delivered.get(origin));
             long fillPosition = progress.clampToCutoff(origin, unconfirmed.get(origin));
             if (fillPosition != unconfirmed.get(origin)) {
-                sendLogClosed(stream, origin, fillPosition);
+                stream.session.sendLogClosed(shardId, origin, fillPosition);
             } else if (deliveredPosition != stream.delivered.get(origin)) {
-                sendLogClosed(stream, origin, deliveredPosition);
+                stream.session.sendLogClosed(shardId, origin, deliveredPosition);
             }
             stream.delivered.set(origin, deliveredPosition);
             confirmations.addUnorderedFills(stream, origin, fillPosition);
@@ -127,7 +126,7 @@ final class ReportDispatcher {
         long position = stream.delivered.get(origin);
         stream.delivered.set(origin, progress.clampToCutoff(origin, position));
         if (confirmations.removeLostFills(stream, origin, progress) || stream.delivered.get(origin) != position) {
-            sendLogClosed(stream, origin, lastPosition);
+            stream.session.sendLogClosed(shardId, origin, lastPosition);
         }
     }
 
@@ -204,13 +203,5 @@ final class ReportDispatcher {
         StreamPositionsEncoder positions = output.beginFrame(positionsEncoder);
         positions.cursorsCount(1).next().shard((short) shardId).putCursor(cursor.get(0), cursor.get(1), cursor.get(2));
         output.endFrame(positions);
-    }
-
-    private void sendLogClosed(ReportStream stream, int origin, long lastPosition) {
-        FrameWriter output = stream.session.getOutput();
-        output.endFrame(output.beginFrame(new LogClosedEncoder())
-                .shard((short) shardId)
-                .origin((short) origin)
-                .lastPosition(lastPosition));
     }
 }

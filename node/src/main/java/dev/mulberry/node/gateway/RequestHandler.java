@@ -113,7 +113,10 @@ final class RequestHandler {
                 session, cancel.requestId(), RequestValidator.checkRequestId("targetRequestId", targetRequestId))) {
             int length = commands.writeCancel(
                     session.getAccount().id(), cancel.requestId(), cancel.instrumentId(), targetRequestId);
-            routeCommand(createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true));
+            PendingCommand command = createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true);
+            // The shard may reject a cancel whose target has a later id.
+            command.cancelTargetId = targetRequestId < command.requestId ? targetRequestId : PendingCommand.NO_TARGET;
+            routeCommand(command);
         }
     }
 
@@ -160,6 +163,7 @@ final class RequestHandler {
         command.requestId = requestId;
         command.instrumentId = instrumentId;
         command.cancel = isCancel;
+        command.cancelTargetId = PendingCommand.NO_TARGET;
         command.arrivalNanos = session.getLastReceiveNanos();
         command.requiredCursor.setAll(cursor.get(0), cursor.get(1), cursor.get(2));
         return command;

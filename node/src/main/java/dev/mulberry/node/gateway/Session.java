@@ -6,10 +6,13 @@ import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ final class Session {
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
 
+    private record Cutoff(int shardId, int origin, long lastPosition) {}
+
+    private final Set<Cutoff> sentCutoffs = new HashSet<>();
     private final GatewayContext context;
     private final ClientConnection connection;
 
@@ -183,6 +189,17 @@ final class Session {
 
     boolean isDeferredUntil(long dueNanos) {
         return !closed && deferredUntilNanos == dueNanos;
+    }
+
+    /** Sends the cut-off of a closed log, once per connection. */
+    void sendLogClosed(int shardId, int origin, long lastPosition) {
+        if (sentCutoffs.add(new Cutoff(shardId, origin, lastPosition))) {
+            FrameWriter writer = getOutput();
+            writer.endFrame(writer.beginFrame(new LogClosedEncoder())
+                    .shard((short) shardId)
+                    .origin((short) origin)
+                    .lastPosition(lastPosition));
+        }
     }
 
     void rejectQuery(long queryId, Rejection rejection) {

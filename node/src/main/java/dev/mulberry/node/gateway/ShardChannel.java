@@ -38,7 +38,7 @@ final class ShardChannel {
     private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
     private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
     private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
-    private final ShardProgress progress = new ShardProgress();
+    private final ShardProgress progress;
     private final GatewayContext context;
     private final int shardId;
     private final CommandQueue commands;
@@ -57,6 +57,7 @@ final class ShardChannel {
         this.duplicateListener = duplicateListener;
         this.context = context;
         this.shardId = shardId;
+        progress = new ShardProgress(shardId);
         commands = new CommandQueue(context, shardId, progress);
         reports = new ReportDispatcher(context, shardId, progress);
         subscriptionId = context.generateFirstId();

@@ -23,6 +23,11 @@ final class ShardProgress {
 
     private final Cursor cursor = new Cursor();
     private final List<ClosedLog> closedLogs = new ArrayList<>();
+    private final int shardId;
+
+    ShardProgress(int shardId) {
+        this.shardId = shardId;
+    }
 
     /** Returns the mutable cursor of the feed. */
     Cursor getCursor() {
@@ -54,6 +59,16 @@ final class ShardProgress {
             return HISTORY_LOST;
         }
         return waitedNanos >= WAIT_TIMEOUT_NANOS && !cursor.covers(clientCursor) ? NOT_CAUGHT_UP : null;
+    }
+
+    /** Tells the session each cut-off that its cursor has passed. A read can pass one without any report. */
+    void sendPassedCutoffs(Session session, Cursor clientCursor) {
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            long position = clampToCutoff(origin, clientCursor.get(origin));
+            if (position != clientCursor.get(origin)) {
+                session.sendLogClosed(shardId, origin, position);
+            }
+        }
     }
 
     boolean isLost(Cursor clientCursor) {

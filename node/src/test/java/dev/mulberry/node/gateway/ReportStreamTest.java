@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.node.gateway.FakeClient.Report;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LogClosedDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +31,12 @@ class ReportStreamTest extends VenueFixture {
         buyUnits(trader, 1, 3000);
         resumed.cancel(2, 0, 1);
         venue.runMillis(2000);
-        assertThat(resumed.getReportTypes()).hasSize(6002).endsWith(FILL, CANCEL_PENDING, CANCELLED);
+        assertThat(resumed.getReportTypes()).hasSize(6003).endsWith(FILL, CANCEL_PENDING, CANCELLED);
+        assertThat(resumed.reports)
+                .as("reports without a position")
+                .filteredOn(report -> report.position() == 0)
+                .extracting(report -> report.type())
+                .containsExactly(CANCEL_PENDING);
         assertThat(resumed.getUnconfirmedFills()).isEmpty();
     }
 
@@ -165,5 +172,40 @@ class ReportStreamTest extends VenueFixture {
                 .hasSize(1501)
                 .matches(reports -> Set.copyOf(reports).equals(Set.copyOf(fromHistory.reports)));
         assertThat(dealerSessions.getLast().getUnconfirmedFills()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsTheCutoffToASessionThatOnlyReadBeyondIt(boolean sendsOrder) {
+        FakeClient lost = venue.connect("c1", "trader-2");
+        venue.shipping = false;
+        buyUnits(lost, 1, 1);
+        venue.retireSite(FakeVenue.SITE_C);
+        venue.shipping = true;
+        venue.runMillis(200);
+
+        FakeClient reader = venue.connect("a1", "trader-3");
+        reader.requestCursor = lost.getCursor(0);
+        if (sendsOrder) {
+            reader.buy(1, 0, 1);
+        } else {
+            reader.queryBook(0, 0);
+        }
+        venue.runMillis(200);
+        assertThat(reader.reasons).containsExactly(Reason.HISTORY_LOST);
+        assertThat(reader.mapMessages(new LogClosedDecoder(), LogClosedDecoder::lastPosition))
+                .containsExactly(leader.getEngine().getCutoffIndex(FakeVenue.SITE_C, 0));
+    }
+
+    @Test
+    void acknowledgesACancelAheadOfAReplay() {
+        dealer.reading = false;
+        buyUnits(venue.connect("a1", "trader-2"), 1, 3000);
+        dealer.cancel(2, 0, 1);
+        venue.runMillis(10);
+
+        dealer.reading = true;
+        venue.runMillis(2000);
+        assertThat(dealer.getReportTypes()).containsSubsequence(ReportType.CANCEL_PENDING, FILL, ReportType.CANCELLED);
     }
 }
