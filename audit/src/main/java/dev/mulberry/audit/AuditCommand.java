@@ -40,7 +40,8 @@ import picocli.CommandLine.Option;
                 + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
-    private static final int CHECK_THREAD_COUNT = 6;
+    private static final int CHECK_THREAD_COUNT =
+            Math.min(16, Runtime.getRuntime().availableProcessors());
 
     private enum Site {
         A(0),
@@ -157,6 +158,7 @@ public final class AuditCommand implements Callable<Integer> {
             throws InterruptedException, ExecutionException {
         Thread.sleep(Duration.between(Instant.now(), loadEnd));
         recorder.finishLoad(listLiveSites());
+        LOG.info("Reading the history of sites {}, and checking the record", listLiveSites());
         Findings findings = new Findings();
         ObservationCounts counts = new ObservationCounts();
         try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {

@@ -34,7 +34,7 @@ final class HistoryCheck {
         eventsById = HashMap.newHashMap(shard.history().size());
         for (HistoryEvent event : shard.history()) {
             eventsById.put(event.eventId(), event);
-            if (event.fill()) {
+            if (event.isFill()) {
                 fillCountsByAccount.merge(event.accountId(), 1L, Long::sum);
                 fillCountsByAccount.merge(event.postingAccountId(), 1L, Long::sum);
             }
@@ -67,13 +67,14 @@ final class HistoryCheck {
     private void checkRead(HistoryRead read) {
         Rule rule = read.complete() ? Rule.SITES_CONVERGE : Rule.STABLE_HISTORY_IS_APPEND_ONLY;
         int eventCount = read.eventHashes().size();
-        int expectedCount = shard.history().size();
+        List<HistoryEvent> expectedEvents = shard.history().stream().filter(event -> read.includesEvent(event.eventId(), event.type())).toList();
+        int expectedCount = expectedEvents.size();
         findings.verifyRule(
                 rule,
                 read.complete() ? eventCount == expectedCount : eventCount <= expectedCount,
                 () -> "site " + read.site() + " served " + eventCount + " events, expected " + expectedCount);
         for (int index = 0; index < Math.min(eventCount, expectedCount); index++) {
-            HistoryEvent expected = shard.history().get(index);
+            HistoryEvent expected = expectedEvents.get(index);
             findings.verifyRule(
                     rule,
                     read.eventHashes().get(index) == expected.hash(),
@@ -106,7 +107,7 @@ final class HistoryCheck {
     private static boolean matchesEvent(Report report, HistoryEvent event) {
         boolean maker = report.maker();
         return report.timestamp() == event.timestamp()
-                && report.isFill() == event.fill()
+                && report.isFill() == event.isFill()
                 && report.price() == event.price()
                 && report.quantity() == event.quantity()
                 && report.accountId() == (maker ? event.postingAccountId() : event.accountId())

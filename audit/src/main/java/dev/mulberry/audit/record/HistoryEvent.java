@@ -18,7 +18,7 @@ public record HistoryEvent(
         EventId eventId,
         long timestamp,
         long wallNanos,
-        boolean fill,
+        String type,
         int accountId,
         long requestId,
         int postingAccountId,
@@ -48,7 +48,7 @@ public record HistoryEvent(
                     event.eventId(),
                     event.timestamp(),
                     fields.wallNanos(),
-                    event.type().equals("FILL"),
+                    event.type().intern(),
                     fields.accountId(),
                     fields.requestId(),
                     fields.postingAccountId(),
@@ -59,6 +59,10 @@ public record HistoryEvent(
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException("fieldsJson is invalid in " + event, e);
         }
+    }
+
+    public boolean isFill() {
+        return type.equals("FILL");
     }
 
     public static long computeHash(HistoryPage.Event event) {

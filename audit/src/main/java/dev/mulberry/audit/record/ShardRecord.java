@@ -22,7 +22,12 @@ public record ShardRecord(
     public record SessionLog(int accountId, List<Observation> observations) {}
 
     /** The {@link HistoryEvent#hash} of each event that {@code site} served, during the run unless {@code complete}. */
-    public record HistoryRead(int site, boolean complete, List<Long> eventHashes) {}
+    public record HistoryRead(int site, boolean complete, List<Long> eventHashes) {
+        /** A read during the run omits its site's own acknowledgements, which are not promised to outlive that site. */
+        public boolean includesEvent(EventId eventId, String type) {
+            return complete || eventId.origin() != site || !type.equals("IMPORTED");
+        }
+    }
 
     /** A period throughout which both links of {@code site} were cut. */
     public record Isolation(int site, long startWallNanos, long endWallNanos) {}

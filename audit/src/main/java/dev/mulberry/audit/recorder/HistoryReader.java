@@ -41,13 +41,13 @@ final class HistoryReader {
     /** Follows the end of the stable history at {@code site} for {@code duration}. */
     HistoryRead followHistory(int site, int shard, Duration duration) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
-        LongArrayList eventHashes = new LongArrayList();
+        HistoryRead read = new HistoryRead(site, /* complete= */ false, new LongArrayList());
         Cursor cursor = startDigests.get(shard).cursor();
         while (System.nanoTime() - deadlineNanos < 0) {
             try {
                 HistoryPage page =
                         readPage(site, shard, cursor).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-                page.events().forEach(event -> eventHashes.addLong(HistoryEvent.computeHash(event)));
+                page.events().stream().filter(event -> read.includesEvent(event.eventId(), event.type())).forEach(event -> read.eventHashes().add(HistoryEvent.computeHash(event)));
                 cursor = page.nextCursor();
                 if (page.endReached()) {
                     Thread.sleep(POLL_INTERVAL);
@@ -56,7 +56,7 @@ final class HistoryReader {
                 Thread.sleep(POLL_INTERVAL);
             }
         }
-        return new HistoryRead(site, /* complete= */ false, eventHashes);
+        return read;
     }
 
     /** Passes every event up to the frontier at {@code site} to {@code consumer}. */

@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -135,11 +136,11 @@ public final class Recorder implements AutoCloseable {
 
     /** Waits for the outstanding answers, buys all remaining inventory, and closes the trading sessions. */
     public void finishLoad(List<Integer> liveSites) throws InterruptedException {
-        waitUntilIdle(liveSites);
+        waitUntil("sessions are idle", this::areSessionsIdle);
         for (Instrument instrument : listInstruments(liveSites.getFirst())) {
             traders.get(random.nextInt(traders.size())).sweepInstrument(instrument);
         }
-        waitUntilIdle(liveSites);
+        waitUntil("digests are equal", () -> areSessionsIdle() && areDigestsEqual(liveSites));
         tradingClients.forEach(MulberryClient::close);
     }
 
@@ -189,29 +190,32 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** Returns after the timeout as well, because the checks then name what is missing. */
-    private void waitUntilIdle(List<Integer> liveSites) throws InterruptedException {
+    private static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+        LOG.info("Waiting until {}", description);
         long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
         Thread.sleep(IDLE_PERIOD);
-        while (!isIdle(liveSites)) {
+        while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                LOG.warn("The cluster is not idle after {} s", CONVERGENCE_TIMEOUT.toSeconds());
+                LOG.warn("Timed out after {} s", CONVERGENCE_TIMEOUT.toSeconds());
                 return;
             }
             Thread.sleep(Duration.ofSeconds(1));
         }
-        LOG.info("Sessions are idle, and sites {} have the same digests", liveSites);
     }
 
-    private boolean isIdle(List<Integer> liveSites) {
+    private boolean areSessionsIdle() {
         long idleStartNanos = Observation.readWallNanos() - IDLE_PERIOD.toNanos();
+        return streamSessions().allMatch(session -> session.getLastActivityWallNanos() < idleStartNanos);
+    }
+
+    private boolean areDigestsEqual(List<Integer> liveSites) {
         try {
             return liveSites.stream()
-                                    .map(this::getOperatorSession)
-                                    .map(HistoryReader::readDigests)
-                                    .distinct()
-                                    .count()
-                            == 1
-                    && streamSessions().allMatch(session -> session.getLastActivityWallNanos() < idleStartNanos);
+                            .map(this::getOperatorSession)
+                            .map(HistoryReader::readDigests)
+                            .distinct()
+                            .count()
+                    == 1;
         } catch (CompletionException e) {
             LOG.info("A digest query failed: {}", e.getMessage());
             return false;

@@ -193,7 +193,7 @@ final class RecordBuilder {
                 report.eventId(),
                 report.timestamp(),
                 nowNanos + wallOffsetNanos,
-                report.isFill(),
+                report.type().name(),
                 report.accountId(),
                 report.requestId(),
                 report.counterpartyAccountId(),
