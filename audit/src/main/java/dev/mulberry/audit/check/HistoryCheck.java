@@ -12,6 +12,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -67,7 +68,9 @@ final class HistoryCheck {
     private void checkRead(HistoryRead read) {
         Rule rule = read.complete() ? Rule.SITES_CONVERGE : Rule.STABLE_HISTORY_IS_APPEND_ONLY;
         int eventCount = read.eventHashes().size();
-        List<HistoryEvent> expectedEvents = shard.history().stream().filter(event -> read.includesEvent(event.eventId(), event.type())).toList();
+        List<HistoryEvent> expectedEvents = shard.history().stream()
+                .filter(event -> read.includesEvent(event.eventId(), event.type()))
+                .toList();
         int expectedCount = expectedEvents.size();
         findings.verifyRule(
                 rule,
