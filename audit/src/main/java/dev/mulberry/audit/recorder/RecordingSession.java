@@ -54,6 +54,9 @@ final class RecordingSession implements SessionListener {
     private static final int MAX_RECENT_REQUEST_COUNT = 64;
     private static final int MAX_DISCONNECTED_SECONDS = 8;
 
+    /** A batch is one write, so fewer accounts at the same rate suit a network that is limited by packets per second. */
+    private static final int MAX_BATCHES_PER_SECOND = 200;
+
     private record RecentRequest(int site, Request request) {}
 
     private final MulberryClient client;
@@ -99,11 +102,12 @@ final class RecordingSession implements SessionListener {
     /** Sends requests at a fixed rate for {@code duration}, whether or not they are answered. */
     void startLoad(double requestsPerSecond, Duration duration) {
         ScheduledExecutorService loop = getSession().getExecutor();
-        long intervalNanos = (long) (1e9 / requestsPerSecond);
+        int batchSize = (int) Math.ceil(requestsPerSecond / MAX_BATCHES_PER_SECOND);
+        long intervalNanos = (long) (1e9 * batchSize / requestsPerSecond);
         long firstRequestNanos = random.nextLong(intervalNanos);
         long firstActionMillis = random.nextLong(1000);
         generating = true;
-        loop.scheduleAtFixedRate(this::sendNextRequest, firstRequestNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        loop.scheduleAtFixedRate(() -> sendNewRequests(batchSize), firstRequestNanos, intervalNanos, TimeUnit.NANOSECONDS);
         loop.scheduleWithFixedDelay(this::runSessionAction, firstActionMillis, 1000, TimeUnit.MILLISECONDS);
         loop.schedule(() -> generating = false, duration.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -185,8 +189,8 @@ final class RecordingSession implements SessionListener {
         }
     }
 
-    private void sendNextRequest() {
-        if (generating && connected && !restarting) {
+    private void sendNewRequests(int requestCount) {
+        for (int index = 0; index < requestCount && generating && connected && !restarting; index++) {
             Request request = generator.drawRequest(getSession()::nextRequestId);
             RecentRequest recent = new RecentRequest(site, request);
             if (recentRequests.size() < MAX_RECENT_REQUEST_COUNT) {
