@@ -23,6 +23,8 @@ public enum Rule {
     CONFIRMATION_NEEDS_SECOND_SITE(2),
     /** Every fill is in the end either confirmed or reported as void. */
     FILL_IS_CONFIRMED(2),
+    /** A session that is rejected with HISTORY_LOST also learns the cut-off, without which it cannot continue. */
+    CUT_OFF_IS_REPORTED(2),
 
     /** The final history is identical at every site. */
     SITES_CONVERGE(3),

@@ -2,9 +2,11 @@ package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.Observation.BookRead;
+import dev.mulberry.audit.record.Observation.HistoryLost;
 import dev.mulberry.audit.record.Observation.OlderStateAccepted;
 import dev.mulberry.audit.record.Observation.ReadStarted;
 import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.Observation.Rejected;
 import dev.mulberry.audit.record.Observation.Sent;
 import dev.mulberry.audit.record.Observation.StatusRead;
 import dev.mulberry.audit.record.ShardRecord;
@@ -14,6 +16,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,6 +60,12 @@ final class SessionCheck {
                     Cursor seen = new Cursor(seenPositions[0], seenPositions[1], seenPositions[2]);
                     floorsByReadId.put(readId, new ReadFloor(seen, seenStartIndex, index));
                 }
+                case Rejected rejected
+                when rejected.reason() == Reason.HISTORY_LOST ->
+                    findings.verifyRule(
+                            Rule.CUT_OFF_IS_REPORTED,
+                            session.observations().stream().anyMatch(HistoryLost.class::isInstance),
+                            () -> "account " + session.accountId() + " got " + rejected);
                 case BookRead read -> checkBookRead(read);
                 case StatusRead read -> checkStatusRead(read);
                 default -> {}

@@ -107,7 +107,8 @@ final class RecordingSession implements SessionListener {
         long firstRequestNanos = random.nextLong(intervalNanos);
         long firstActionMillis = random.nextLong(1000);
         generating = true;
-        loop.scheduleAtFixedRate(() -> sendNewRequests(batchSize), firstRequestNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        loop.scheduleAtFixedRate(
+                () -> sendNewRequests(batchSize), firstRequestNanos, intervalNanos, TimeUnit.NANOSECONDS);
         loop.scheduleWithFixedDelay(this::runSessionAction, firstActionMillis, 1000, TimeUnit.MILLISECONDS);
         loop.schedule(() -> generating = false, duration.toNanos(), TimeUnit.NANOSECONDS);
     }

@@ -109,6 +109,7 @@ class FindingsTest {
             case CONFIRMATION_NEEDS_SECOND_SITE ->
                 () -> builder.isolations.add(new Isolation(SITE_B, 0, Long.MAX_VALUE));
             case FILL_IS_CONFIRMED -> () -> traderLog.removeIf(Confirmed.class::isInstance);
+            case CUT_OFF_IS_REPORTED -> () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.HISTORY_LOST);
             case SITES_CONVERGE ->
                 () -> builder.historyReads.add(
                         new HistoryRead(SITE_B, true, builder.listEventHashes().subList(0, 1)));
