@@ -1,0 +1,47 @@
+# An independent audit of the promises
+
+## Problem
+
+The simulator and the benchmark's checker were written with the product, and share its assumptions. A reviewer who had
+written none of it listed the promises from the requirements and the manual alone, and checked them from outside.
+[docs/guarantees.md](../docs/guarantees.md) is the result: the five promises, their limits, and the method.
+
+| Promise in the manual | Checked by |
+|---|---|
+| The five guarantees; idempotent retries; exactly-once reports; a rejection changes nothing; order terms; amend and cancel totals; a DAY order gathers until it fills; cut-offs and in-doubt quantity | 26 rules on real processes, each proved on a corrupted record |
+| FIX behaviour; TLS and Netty use; file durability and permissions; NTP; query paging | Reading the code |
+| Price-time priority, halts, rate limits, cancel-on-disconnect, retention, export, groups of five, placement, replacing a site, damaged, full or hung disks, latency | Not audited; their own tests only |
+
+Two choices found the most. Buying all remaining inventory at the end tests conservation through the public interface,
+without trusting a quota query. And sessions move and restart all the time (each about every 25 s), so a stream that is
+catching up is a normal state instead of a rare one.
+
+## Findings
+
+No run showed an oversell, a lost accepted or confirmed fill, diverged final histories, or an event stamped by a bad clock.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A DAY order stopped gathering for good when one request was not worth sending | 11 to 213 of about 5,000 postings could not be bought, in all runs but one | It keeps a timer while the venue could fill it |
+| The status of a cancel that was repeated at a second site omitted the first site's reports | 1 to 3 of about 2,500 checks | Other origins are searched from their start |
+| A site served its unconfirmed events as stable history, and they became void when it was retired | Read in the code, then seen in a run | Stable history ends before the first unconfirmed event. Trailing `IMPORTED` events remain a stated limit |
+| A cancel could end as `OUTCOME_UNKNOWN`, and was then not retried | 162 of 302,384 at peak | The library retries it |
+| A replay did not catch up with a saturated shard, and a cancel's answer waited behind it | 8,138 of 152,331 cancels were answered over 5 s late, even after the first half of the fix; one committed in 0.4 s and was answered after 22 s | Orders are refused after 1 s of replay, and a cancel is acknowledged ahead of the replay |
+| A session that had only *read* beyond a retired site's cut-off was never told the cut-off, and got `HISTORY_LOST` on that shard forever | One unsold posting in one run; a new rule then failed 3 of 3 reruns | The rejection comes with `LogClosed` |
+| A node that fetched history after a restart crashed while syncing it | 3 of 3 restarts at peak. The simulator also caught it | No request while the sync is pending |
+| Postings with minimums made the hot book's cost per request grow | Loop iterations of 10 to 100 ms | The tree skips by minimum |
+| `getQuota` paged by offset over a changing book, and could omit or repeat a posting | Code | Pages continue by posting row |
+| A cancel that overtook an amend did not stop it | Code | It does |
+| With NTP servers, a slewed clock passed the check until the next poll. `CLOCK_MONOTONIC` is slewed too, by chronyd at up to 8.3%, against an assumed 50 ppm | clock_gettime(2), chrony.conf(5) | Distance from the site's median counts as uncertainty |
+| FIX: an order resent long after a lost connection was placed at its old price; a rejected replace stayed pending; a rejected mass cancel lacked tag 532; five tags that change an order's meaning were ignored | Code | Refused, reset, added and refused |
+| A data directory that the node created was world-readable, and generated secrets were not synced before use | `ls`, code | Mode 0700, and synced |
+
+## Wrong guesses
+
+- The checker's first two alarms were its own. It took an application's retry for a new write, and it reported an oversell
+  when a lost site had sold from a posting whose `POSTED` report never left that site.
+- It first waited for equal digests before buying the rest. Parking logs events for over a minute after the last order, so
+  this looked like slow recovery.
+- On virtual machines, 960 accounts at 150,000 requests/s made a quarter of all cancels late, before and after the first
+  replay fix. With 96 accounts and batched writes the same rate passes, and the network tunnel of the recorder's machine still
+  takes 88% of a core. The packet rate is the likely limit there, but the larger case was not rerun.
