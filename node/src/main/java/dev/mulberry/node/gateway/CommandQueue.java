@@ -133,11 +133,8 @@ final class CommandQueue {
 
     void onDuplicate(long commandNumber, long firstPosition, DuplicateListener listener) {
         PendingCommand command = findInFlight(commandNumber);
-        if (command == null || command.massCancel != null) {
-            return;
-        }
-        command.cancelTargetId = PendingCommand.NO_TARGET;
-        if (firstPosition <= command.streamPosition) {
+        if (command != null && command.massCancel == null && firstPosition <= command.streamPosition) {
+            command.cancelTargetId = PendingCommand.NO_TARGET;
             listener.onDuplicate(shardId, command, firstPosition);
         }
     }
