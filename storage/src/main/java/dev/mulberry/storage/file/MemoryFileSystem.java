@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
 /**
- * A deterministic in-memory disk that can fail in the ways a real one does. Single-threaded.
+ * A deterministic in-memory disk that can fail in the ways a real one does. Threads may use different files at once;
+ * injecting faults is single-threaded.
  *
  * <p>Unsynced writes are visible to readers and outlive a process crash, as in a page cache; only {@link #losePower}
  * and a failed sync lose them.
