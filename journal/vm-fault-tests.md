@@ -25,16 +25,17 @@ also showed that older nodes stopped on a control change that they did not know.
 ## A long partition at peak
 
 Six cores per node, 150,000 orders/s with 30% on one instrument, and 50,000 dealer updates/s, on 18 connections. `bench` keeps
-every request in memory, and filled most of a 32 GB machine before a twelve-minute run at 60,000 orders/s had begun. So the
+every request in memory, and filled most of a 32 GB machine in the first seconds of a twelve-minute run at 60,000 orders/s. So the
 load came from a throwaway program on the client library. It checked only that no posting was oversold, that every order
-ended and that the stable histories' digests matched, and it timed one order in 1,001. Runs 1 and 2 passed those checks; run 3
-was stopped before them.
+ended and that the stable histories' digests matched, and it timed one order in 1,001. Run 4 passed those checks through its last
+event. Runs 1 and 2 passed them, but compared digests before the backlog was gone. Run 3 was stopped before them.
 
-| Run | Change | Cut | Backlog gone after | Refused as overloaded | Slowest confirmations between a and b |
+| Run | Change | Cut | Backlog gone after | Refused as overloaded | Confirmations between a and b, worst p99 over 5 s |
 |---|---|---|---|---|---|
 | 1 | Fixed speed of 8 | 10 min | between 131 and 297 s; the load ended at 155 s | 1,014,970 | 1.2 s at the cut, 65 s in the catch-up |
 | 2 | Early relay; speed follows commit latency | 10 min | 257 s; the load ended at 152 s | 24,204 | 0.23 s at the cut, 83 s in the catch-up |
 | 3 | Baseline latency from the connected state | 5 min | about 105 s, under load | 0 | 0.23 s at the cut, 94 s in the catch-up |
+| 4 | Reachability through a relay fixed | 10 min | about 210 s, under load | 0 | 0.22 s at the cut, 0.54 s in the catch-up |
 
 During a cut, all sites together kept filling 147,000 times a second against 152,000 before it. In run 1 the old generation
 of the heap stayed between 740 and 980 MB from the second minute of the cut to its end, and was 1,140 MB in the catch-up.
@@ -48,3 +49,6 @@ What each run taught:
 3. The stalled confirmations were not congestion, as we had assumed twice. When one link healed a moment before the other,
    a site reached c through the relay, compared its position with the *relay's*, and declared c caught up. It then held back
    its healthy peer's events to stay in step with c.
+4. **The two-minute target is missed on these machines.** Sites a and b imported c's 40 million events in about 90 s. Site c
+   had 107 million to import and was held to about 750,000 a second or less, while its median answer rose from 22 to 36 ms.
+   Run 1 shows what ignoring that limit costs.
