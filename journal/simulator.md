@@ -20,11 +20,23 @@
 | With a site retired, an order expired although its own release had just refilled the share | 1 in 2,000 |
 | A survivor asked the empty replacement for the end of its predecessor's log, while the replacement waited for it | 1 in 7,000 |
 | Retention advanced between two steps of a history read | 1 in 10,000 |
+| Repaired history counted as complete before it was synced; one more lost disk and a power cut then lost it at that site | 1 in 20,000 |
+| A late batch of reference data made a restarted node refuse valid logons | 1 in 20,000 |
+| A second replacement adopted the incarnation of the first | 1 in 20,000 |
+| A move between sites dropped the second half of a repeated answer | 1 in 20,000 |
+| A request ran before its session's report stream had a starting position, and its reports were missed | 1 in 100,000 |
 
-None was an oversell or a lost fill. The counters found one more that no checker looks for: healthy nodes counted 1,300 malformed messages per seed, which were leader announcements.
+None was an oversell or a replaced commit. My suggested fix for the unsynced history was incomplete and crashed 25 of 40 seeds; it had been merged without a run. The counters found one more that no checker looks for: healthy nodes counted 1,300 malformed messages per seed, which were leader announcements.
 
 **Planted bugs test the fault generator too.** Thirteen of fourteen were caught within 132 seeds. The most basic, acknowledging before the sync, survived 1,500: the window is 0.3 ms, and a majority must lose power inside it. A fault that first slows a site's disks to 40 ms catches it within 50 seeds.
 
-**Failures that were the simulator's.** Two sites' clocks stepped within the lifetime of one sample, which is a wrong majority. A replacement received delayed in-site messages of machines that no longer existed. The final probe's posting was taken by resting orders. Each was fixed in the fault model, not in a checker's limit. One checker was too lenient instead: it excused unanswered requests at any site that had ever been lost, including its replacement.
+**Failures that were the simulator's.** Two sites' clocks stepped within the lifetime of one sample, which is a wrong majority. A replacement received delayed in-site messages of machines that no longer existed. The final probe's posting was taken by resting orders. A backup of a lost site's disk was restored into its replacement. These were fixed in the fault model. Four checks were narrowed because they rejected legal answers: the refusal of a repeated copy, a cancel that a retired site or a closed session abandons or whose earlier answer is unreadable, the confirmation of an empty log, and digests under retention. One checker was too lenient instead: it excused unanswered requests at any site that had ever been lost, including its replacement.
+
+**Open.** Four findings, each seen once or twice in about 130,000 seeds, have no fix:
+
+- A replacement site stalled when the uncommitted entries of three shards exceeded its 128 KiB log. My reading is that checkpoints then rewrite more than they free. Nothing bounds those entries by the log's size.
+- While a clock drifted and nodes restarted, events were stamped 801 and 806 ms ahead of true time. The checker allows 800.
+- A replacement that starts before the survivors know of the retirement, on a shard where its predecessor logged nothing, passes as the predecessor and is retired with it.
+- The forecast policy refused an order as `NO_LOCAL_QUOTA` on an idle venue, just after giving the whole share to a site that had been busy.
 
 **Speed.** The aim was 0.3 s per seed, and the result is about 0.55 s of one core, for some 160,000 steps. The profile is flat, with the engine's `apply` on nine or more replicas first at 22%. Indexing the checkers' events by log and account removed about 15%. Shorter runs would be faster, but site replacement and replica moves need the simulated time.
