@@ -56,6 +56,7 @@ final class ExportCommand extends SessionCommand {
         }
         List<ShardRange> ranges = selectRanges(session);
         if (ranges.stream()
+                .filter(range -> range.throughTimestamp() >= FIRST_TIMESTAMP)
                 .anyMatch(range -> range.after().equals(Cursor.START) && hasArchivedEvents(session, range.shard()))) {
             printNote(
                     "Retention has archived the oldest events, so this export starts later and cannot be audited. Use --after to continue a series of exports.");

@@ -41,7 +41,7 @@ class VenueSessionTest {
                 .siteCount(1)
                 .nodesPerSite(1)
                 .replicaCount(1)
-                .shardCount(2)
+                .shardCount(8)
                 .nodeSetting("cores", "2")
                 .build());
         cluster.waitUntilReady(Duration.ofMinutes(2));
@@ -139,6 +139,12 @@ class VenueSessionTest {
         assertFails(
                 "instruments load " + writeFile("long.csv", "symbol\nVALID\nA-SYMBOL-THAT-IS-TOO-LONG\n"), "line 3");
         assertThat(runSuccessfully("instruments list")).contains("EMPTY").doesNotContain("VALID");
+    }
+
+    @Test
+    void anExportSucceedsWhenSomeShardsHaveNoEvents() {
+        assertThat(runSuccessfully("history export " + directory.resolve("sparse.csv")))
+                .contains("sparse.csv");
     }
 
     @Test
