@@ -9,12 +9,13 @@ import java.util.List;
  *
  * @param history the stable history of the run, read from one site after all faults have ended
  * @param historyReads the other reads of the stable history, which start at the same event
- * @param cutOffs the last surviving event of each retired site's log
+ * @param cutOffs the last surviving event of a retired site's log, if a session had seen beyond it
  */
 public record ShardRecord(
         List<SessionLog> sessions,
         List<HistoryEvent> history,
         List<HistoryRead> historyReads,
+        List<Integer> liveSites,
         List<EventId> cutOffs,
         List<Isolation> isolations) {
 
@@ -49,6 +50,6 @@ public record ShardRecord(
     }
 
     public boolean wasRetired(int site) {
-        return cutOffs.stream().anyMatch(cutOff -> cutOff.origin() == site);
+        return !liveSites.contains(site);
     }
 }

@@ -165,7 +165,7 @@ public final class Recorder implements AutoCloseable {
                 .map(observation -> ((HistoryLost) observation).cutOff())
                 .distinct()
                 .toList();
-        return new ShardRecord(logs, history, reads, cutOffs, isolations);
+        return new ShardRecord(logs, history, reads, liveSites, cutOffs, isolations);
     }
 
     @Override

@@ -76,6 +76,16 @@ class FindingsTest {
     }
 
     @Test
+    void acceptsUnansweredOrderOnlyAtRetiredSite() {
+        builder.liveSites.removeIf(site -> site == SITE_C);
+        builder.sendOrder(SITE_C, 5);
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        builder.sendOrder(SITE_B, 5);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.REQUEST_IS_ANSWERED);
+    }
+
+    @Test
     void detectsResaleOfQuantityThatLostSiteSold() {
         Post post = builder.addPosting(SITE_A, 10);
         builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 4), post));

@@ -35,6 +35,7 @@ final class RecordBuilder {
     final SessionLog trader = new SessionLog(2, new ArrayList<>());
     final List<HistoryEvent> history = new ArrayList<>();
     final List<HistoryRead> historyReads = new ArrayList<>();
+    final List<Integer> liveSites = new ArrayList<>(List.of(0, 1, 2));
     final List<EventId> cutOffs = new ArrayList<>();
     final List<Isolation> isolations = new ArrayList<>();
 
@@ -47,7 +48,8 @@ final class RecordBuilder {
 
     List<Rule> findViolatedRules() {
         Findings findings = new Findings();
-        findings.checkShard(new ShardRecord(List.of(dealer, trader), history, historyReads, cutOffs, isolations));
+        findings.checkShard(
+                new ShardRecord(List.of(dealer, trader), history, historyReads, liveSites, cutOffs, isolations));
         return findings.getViolatedRules();
     }
 
@@ -151,6 +153,7 @@ final class RecordBuilder {
         EventId cutOff = new EventId(
                 0, firstVoidFill.eventId().origin(), firstVoidFill.eventId().position() - 1);
         cutOffs.add(cutOff);
+        liveSites.removeIf(site -> site == cutOff.origin());
         trader.observations().add(new HistoryLost(cutOff));
     }
 
