@@ -35,15 +35,19 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An application that follows docs/client.md, and logs what it sends and receives. Besides trading it retries requests,
@@ -51,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed query or logon is an expected result of a fault.
 final class RecordingSession implements SessionListener {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordingSession.class);
     private static final int MAX_RECENT_REQUEST_COUNT = 64;
     private static final int MAX_DISCONNECTED_SECONDS = 8;
 
@@ -70,6 +75,9 @@ final class RecordingSession implements SessionListener {
     private final List<RecentRequest> recentRequests = new ArrayList<>();
     private final List<Request> requestsToResend = new ArrayList<>();
     private final Map<Long, Request> unansweredCancelsById = new HashMap<>();
+
+    /** The protocol has a request retried after HISTORY_LOST. Each sweep is, once, or its inventory would seem lost. */
+    private final Set<Request> retriableSweeps = new HashSet<>();
 
     private @Nullable Session session;
     private int site;
@@ -116,7 +124,9 @@ final class RecordingSession implements SessionListener {
     void sweepInstrument(Instrument instrument) {
         getSession().getExecutor().execute(() -> {
             for (Side side : List.of(Side.BUY, Side.SELL)) {
-                sendRequest(RequestGenerator.createSweep(getSession().nextRequestId(), instrument, side));
+                Request sweep = RequestGenerator.createSweep(getSession().nextRequestId(), instrument, side);
+                retriableSweeps.add(sweep);
+                sendRequest(sweep);
             }
         });
     }
@@ -155,6 +165,10 @@ final class RecordingSession implements SessionListener {
             addObservation(
                     getInstrument(request).shard(),
                     new Rejected(Observation.readWallNanos(), request.requestId(), reason));
+        }
+        if (reason == Reason.HISTORY_LOST && retriableSweeps.remove(request)) {
+            LOG.info("Retrying after HISTORY_LOST: {}", request);
+            sendRequest(request);
         }
     }
 
