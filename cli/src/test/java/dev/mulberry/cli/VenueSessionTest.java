@@ -78,7 +78,7 @@ class VenueSessionTest {
         assertThat(runSuccessfully("order TRADED --side buy --price 100 --quantity 1" + asTrader))
                 .contains("SOLD_OUT");
         assertThat(runSuccessfully("history TRADED")).containsSubsequence("POSTED", "FILL", "CANCELLED");
-        assertThat(runSuccessfully("history digest")).hasLineCount(3);
+        assertThat(runSuccessfully("history digest")).hasLineCount(9);
     }
 
     @Test
