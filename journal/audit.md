@@ -45,3 +45,33 @@ No run showed an oversell, a lost accepted or confirmed fill, diverged final his
 - On virtual machines, 960 accounts at 150,000 requests/s made a quarter of all cancels late, before and after the first
   replay fix. With 96 accounts and batched writes the same rate passes, and the network tunnel of the recorder's machine still
   takes 88% of a core. The packet rate is the likely limit there, but the larger case was not rerun.
+
+## Final pass
+
+On the product code of commit 8aa838a. Both runs asked for 150,000 requests/s, and violated no rule.
+
+| | One host, 32 cores | Nine 6-core virtual machines |
+|---|---|---|
+| Options | `--seconds 50 --accounts 960 --seed 3 --node-setting log_mib=256` | `--seconds 80 --accounts 96 --seed 2 --lose-site c` |
+| Faults | Two old disks, a kill, five partitions, clock steps of nodes and of a site | Power loss of a node and of a whole site, a real clock 2 s fast, a site destroyed and retired |
+| Requests sent | 4.8 million: the saturated host sent only 97,000/s | 11.8 million, 148,000/s |
+| 1: posting states within their quantity; uncancelled postings fully accounted for | 3,278,057; 85,064 | 6,164,508; 128,630 |
+| 2: reports found in the final history | 11,197,398 | 23,861,288 |
+| 2: fill reports of a cut-off site not confirmed early; of a lost site, confirmed and kept | 453,444; none | none; 6,769,257 |
+| 3: events identical at every live site | 7,261,057 | 17,355,971 |
+| 4: cancels, none rejected or over 5 s late | 154,420 | 336,866 |
+| 5: events within the clock bound | 5,025,019 | 12,126,464 |
+
+Twelve more runs, of eight seeds, sent 6,000 requests/s for 70 s with the full mix of faults on 8 cores. Seven of them lost a
+site. Eleven passed.
+
+Two runs on this code failed, and each was followed by a change to the audit, not to the product:
+
+- The first run on virtual machines had 79 requests without a final answer. The three that it printed were orders queued at
+  the destroyed site. The rule exempts those, but the checker knew of the retirement only on shards where a session had seen
+  void events. That such an order gets no final report is now a stated limit.
+- **Not conclusively explained:** seed 60, with site a lost, left 386 units of one of 4,937 postings unsold. The posting traded
+  at both survivors until the load ended, and got no fill at all from the final order. That order was probably refused with
+  `HISTORY_LOST`, which a session still gets once per shard. The recorder now retries it and logs that. Four reruns passed, but
+  none needed the retry. To continue, repeat
+  `audit/run --rate 6000 --seconds 70 --accounts 240 --seed 60 --lose-site a` with the node settings `cores=1` and `log_mib=64`.
