@@ -41,3 +41,16 @@ per request no longer measures work: use `--shared-cpus` for that.
 
 It does not help at 150,000 orders/s, where the machine is saturated: shard loops take 8.5 cores, gateways 7.8, the
 generator 7.9 and history writing 1.4.
+
+## One site
+
+Single runs of 9 to 12 s with 8 connections, while other work used 8 to 22 of the 32 cores. They chose the loop counts of the
+Aeron comparison.
+
+| Orders/s | Shard + gateway loops | Fill p50 | p99 | Note |
+|---|---|---|---|---|
+| 300,000 | 4 + 3, pinned | 8.1 | 2,163 | 26% refused. Three CPUs were left for all log writers, compilers and history |
+| 300,000 | 4 + 3, blocking | 8.3 | 135 | |
+| 300,000 | 5 + 1, pinned | 2.8 | 55 | |
+| 150,000 | 3 + 1, pinned | 2.9 | 25 | |
+| 100,000 | 2 + 1, pinned | 1.25 | 5.2 | |
