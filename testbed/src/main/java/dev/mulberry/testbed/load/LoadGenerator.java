@@ -1,5 +1,6 @@
 package dev.mulberry.testbed.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.MassCancel;
@@ -15,6 +16,7 @@ import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.TestAccounts;
 import dev.mulberry.testbed.venue.VenueMapping;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,6 +28,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** Opens one session per account and site, spreads the sessions over event loops, and drives the phases of a run. */
 public final class LoadGenerator implements AutoCloseable {
     private static final int CONCURRENT_LOGONS_PER_LOOP = 32;
+    private static final int SPARE_DESCRIPTOR_COUNT = 128;
     private static final int SET_UP_BATCH_SIZE = 2_048;
     private static final ProgressWait SET_UP_WAIT = new ProgressWait(Duration.ofMillis(1), Duration.ofSeconds(60));
     private static final ProgressWait SILENCE_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofMillis(500));
@@ -74,13 +77,15 @@ public final class LoadGenerator implements AutoCloseable {
             loops.add(new LoadLoop(requests, mapping, progress));
         }
         List<AccountDefinition> accounts = TestAccounts.defineAccounts(cluster, schedule.accounts());
+        boolean useStandby = hasFreeDescriptors(2L * keys.cardinality());
         int logonWindow = CONCURRENT_LOGONS_PER_LOOP * loops.size();
         List<CompletableFuture<Connection>> logons = new ArrayList<>();
         keys.stream().forEach(key -> {
             if (logons.size() >= logonWindow) {
                 logons.get(logons.size() - logonWindow).join();
             }
-            logons.add(openConnection(key, accounts.get(Connection.getAccount(key)), logons.size() % loops.size()));
+            logons.add(openConnection(
+                    key, accounts.get(Connection.getAccount(key)), logons.size() % loops.size(), useStandby));
         });
         logons.forEach(logon -> connections.add(logon.join()));
         assignRequests();
@@ -154,12 +159,20 @@ public final class LoadGenerator implements AutoCloseable {
         clients.parallelStream().forEach(MulberryClient::close);
     }
 
-    private CompletableFuture<Connection> openConnection(int key, AccountDefinition account, int loopIndex) {
+    private static boolean hasFreeDescriptors(long descriptorCount) {
+        return !(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system)
+                || system.getOpenFileDescriptorCount() + descriptorCount + SPARE_DESCRIPTOR_COUNT
+                        <= system.getMaxFileDescriptorCount();
+    }
+
+    private CompletableFuture<Connection> openConnection(
+            int key, AccountDefinition account, int loopIndex, boolean useStandby) {
         LoadLoop loop = loops.get(loopIndex);
         int site = Connection.getSite(key);
         // Without a limit in the client library, every refusal under overload is the venue's own.
-        SessionOptions options =
-                SessionOptions.of(account.name(), account.secret()).withMaxPendingRequests(Integer.MAX_VALUE);
+        SessionOptions options = SessionOptions.of(account.name(), account.secret())
+                .withMaxPendingRequests(Integer.MAX_VALUE)
+                .withStandbyConnection(useStandby);
         return clients.get(loopIndex)
                 .connect(
                         cluster.getClientAddresses(site),
