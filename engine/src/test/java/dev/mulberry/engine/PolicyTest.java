@@ -10,6 +10,8 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PolicyTest extends ThreeSiteFixture {
     private long lastOrderId = 100;
@@ -79,6 +81,21 @@ class PolicyTest extends ThreeSiteFixture {
         buySteadily(b, 200);
 
         assertThat(a.sumFills(2)).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORECAST", "NAIVE", "BATCHED"})
+    void orderThatRestedUnderTheStaticPolicyGathersUnderTheNextOne(PolicyKind nextPolicy) {
+        selectPolicy(PolicyKind.STATIC, 70);
+        offerEverywhere(b, 300);
+        a.buy(2, TimeInForce.DAY, 300);
+        venue.advancePastTimeouts();
+        assertThat(a.sumFills(2)).isEqualTo(100);
+
+        selectPolicy(nextPolicy, 70);
+        venue.advancePastTimeouts();
+
+        assertThat(a.sumFills(2)).isEqualTo(300);
     }
 
     @Test

@@ -66,14 +66,20 @@ final class FinalVerification {
         RandomGenerator random = simulation.getCluster().getScheduler().getRandom();
         Side postingSide = random.nextBoolean() ? Side.SELL : Side.BUY;
         SimulatedClient trader = traders.get(random.nextInt(traders.size()));
-        // This baseline never gathers, not even fragments that are below a posting's minimum.
-        if (checker.hasPolicy(PolicyKind.STATIC)) {
-            simulation.awaitResult(
-                    simulation.getOperator(trader.getSiteName()).runCommand("policy.set", "policy", "forecast"));
-        }
+        replaceStaticPolicy(trader.getSiteName());
         simulation.getInstruments().forEach(instrument -> trader.send(id -> createSweep(id, instrument, postingSide)));
-        simulation.runUntilNone(() ->
-                checker.findDifference().or(() -> checker.findUnsoldPosting(simulation.getInstruments(), postingSide)));
+        simulation.runUntilNone(() -> {
+            replaceStaticPolicy(trader.getSiteName());
+            return checker.findDifference()
+                    .or(() -> checker.findUnsoldPosting(simulation.getInstruments(), postingSide));
+        });
+    }
+
+    /** That baseline never gathers, and a delayed command of the fault phase can select it at any time. */
+    private void replaceStaticPolicy(String siteName) {
+        if (checker.hasPolicy(PolicyKind.STATIC)) {
+            simulation.awaitResult(simulation.getOperator(siteName).runCommand("policy.set", "policy", "forecast"));
+        }
     }
 
     private static Order createSweep(long requestId, Instrument instrument, Side postingSide) {

@@ -115,7 +115,8 @@ public final class ConvergenceChecker {
                         .flatMap(instrument ->
                                 replica.getEngine().getPostingQuotas(instrument.id(), 0, Integer.MAX_VALUE).stream())
                         .filter(quota -> quota.side() == side)
-                        .map(quota -> describeReplica(replica) + " has unsold " + quota))
+                        .map(quota -> describeReplica(replica) + " has unsold " + quota + " under "
+                                + replica.getEngine().getPolicySettings()))
                 .findFirst();
     }
 
