@@ -51,3 +51,17 @@ each order to a session on its shard's leader, found with `getShardLeaders`.
 On that slow network the median falls by 20 to 40%. The library does not route by itself: every account would need an active
 connection and a report stream on every node. An application with few accounts can open one session per node. Each of them then
 receives all of the account's reports, so it must book from one only.
+
+## On a lossy network
+
+On VMs that retransmitted 3 to 4% of their segments, thousands of 9,400 sessions failed over in 15 s. A lost segment is 200 ms of
+silence, the standby answers meanwhile, and the timeout was 80 ms. The raised timeout also fell straight back to 80 ms after 10 s,
+whatever the network was doing. `LossyNetworkTest` reproduces this in virtual time.
+
+| Change | Before | After |
+|---|---|---|
+| A session waits for a retransmission while its node sends reports to another session of the same thread | The first loss moves the session | It stays |
+| A recurring failover makes the back-off last four times longer, up to 10 minutes | 55 moves in 10 minutes with a loss per second | Fewer than 9 |
+| One slow heartbeat raises the timeout to 320 ms at most, and the raise halves every 10 s | After losses, a paused node held the session for over 400 ms | Under 400 ms |
+
+Rejected: a default of 280 ms. It needs no evidence of loss, but a kill is silence, so every kill would stall for that long.

@@ -91,6 +91,9 @@ final class FakeSite implements Connector {
         boolean subscribed;
         boolean closed;
 
+        /** The number of delivery steps that this connection skips, as while TCP waits to retransmit a lost segment. */
+        int stalledStepCount;
+
         private final FrameWriter input = new FrameWriter();
         private boolean connected;
 
@@ -149,7 +152,7 @@ final class FakeSite implements Connector {
         }
 
         private void deliverMessages() {
-            if (closed || nodeStates[nodeIndex] == NodeState.PAUSED) {
+            if (closed || stalledStepCount-- > 0 || nodeStates[nodeIndex] == NodeState.PAUSED) {
                 return;
             }
             if (nodeStates[nodeIndex] == NodeState.DOWN) {
