@@ -46,3 +46,13 @@ take seconds in that case.
 
 Sessions that failed over on slowness alone kept an overloaded cluster overloaded, through handshakes and replay scans.
 Each replica now records every account's last event, so a session that missed nothing in a shard costs no scan.
+
+## Delay is not overload
+
+Shedding started when commands had taken over 50 ms for 200 ms without getting faster, and any command older than 50 ms
+prolonged it. On VMs with a round trip of 10 to 40 ms that refused 8 to 15% of the orders of loops that were 70% busy, and it
+refused 0.7% after a kill. `AdmissionTest` reproduces both in virtual time.
+
+Shedding now needs a least delay that is 100 ms above its long-term minimum and has grown for three intervals of 200 ms. It then
+limits the queue's length to what the shard completes in that delay. The old limit on the oldest command's age let the queue run
+empty between bursts. The price is that an overloaded shard answers after 100 ms instead of 50.

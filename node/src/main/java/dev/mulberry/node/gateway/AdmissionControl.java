@@ -1,22 +1,30 @@
 package dev.mulberry.node.gateway;
 
-import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether one shard's queue at a gateway takes another request. Refusing here costs the shard nothing.
  *
- * <p>A long queue is not proof of overload: it also forms during an election or a slow fsync, and then drains at once.
- * Orders are therefore shed only after commands have <em>kept completing</em> late for a whole interval, as in CoDel, and
- * their delay has not fallen. Fixed capacities bound memory in every other case. Cancels are exempt, and have a much larger capacity of their own.
+ * <p>A long delay is not proof of overload. After an election or a slow fsync it falls at once, and on a slow network it stays
+ * level; refusals would help in neither case. Overload makes it <em>grow</em>. As in CoDel, the measure is the least delay of
+ * each interval. Shedding starts when that has grown for several intervals, far above its long-term minimum, the <em>base
+ * delay</em>. The queue is then limited to what the shard completes in the target delay, which keeps the shard busy.
+ *
+ * <p>Fixed capacities bound memory in every other case. Cancels are exempt, and have a much larger capacity of their own.
  */
 final class AdmissionControl {
     static final Rejection OVERLOADED = new Rejection(Reason.OVERLOADED, "the shard's request queue is full");
 
-    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** The queueing delay, beyond the base delay, that shedding maintains. */
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long SHEDDING_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Growth of the delay by less than this per interval is attributed to the network, and moves the base delay. */
+    private static final long MAX_DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final int OVERLOADED_INTERVALS_UNTIL_SHEDDING = 3;
     private static final int SHARD_CAPACITY = 32 * 1024;
     private static final int LOOP_CAPACITY = 64 * 1024;
 
@@ -30,26 +38,30 @@ final class AdmissionControl {
     private final int shardCapacity;
     private final int loopCapacity;
     private final int guaranteedCount;
-    private long overloadDeadlineNanos = Loop.NO_DEADLINE;
-    private long intervalStartDelayNanos;
-    private long sheddingEndNanos;
+    private int queueLimit;
+    private int overloadedIntervalCount;
+    private long baseDelayNanos;
+    private long previousMinDelayNanos;
+
+    // The current interval.
+    private long intervalStartNanos;
+    private long minDelayNanos;
+    private long completedCount;
+    private boolean hasRefused;
 
     AdmissionControl(GatewayContext context, CommandPool pool) {
         this.pool = pool;
         shardCapacity = context.scaleSize(SHARD_CAPACITY, 64);
         loopCapacity = context.scaleSize(LOOP_CAPACITY, 128);
         guaranteedCount = context.scaleSize(GUARANTEED_COUNT, 16);
+        queueLimit = shardCapacity;
     }
 
-    boolean admitsOrder(int queuedCount, long oldestArrivalNanos, long nowNanos) {
-        if (queuedCount < guaranteedCount) {
-            return true;
-        }
-        if (nowNanos < sheddingEndNanos && nowNanos - oldestArrivalNanos > TARGET_DELAY_NANOS) {
-            sheddingEndNanos = nowNanos + SHEDDING_HOLD_NANOS;
-            return false;
-        }
-        return queuedCount < shardCapacity && pool.getUsedCount() < loopCapacity;
+    boolean admitsOrder(int queuedCount) {
+        boolean admitted =
+                queuedCount < guaranteedCount || (queuedCount < queueLimit && pool.getUsedCount() < loopCapacity);
+        hasRefused |= !admitted;
+        return admitted;
     }
 
     static boolean admitsCancel(CommandPool pool, Session session) {
@@ -58,14 +70,30 @@ final class AdmissionControl {
     }
 
     void recordCompletion(long arrivalNanos, long nowNanos) {
-        long delayNanos = nowNanos - arrivalNanos;
-        if (delayNanos <= TARGET_DELAY_NANOS) {
-            overloadDeadlineNanos = Loop.NO_DEADLINE;
-        } else if (nowNanos >= overloadDeadlineNanos && delayNanos >= intervalStartDelayNanos) {
-            sheddingEndNanos = nowNanos + SHEDDING_HOLD_NANOS;
-        } else if (nowNanos >= overloadDeadlineNanos || overloadDeadlineNanos == Loop.NO_DEADLINE) {
-            overloadDeadlineNanos = nowNanos + INTERVAL_NANOS;
-            intervalStartDelayNanos = delayNanos;
+        if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+            updateQueueLimit(nowNanos - intervalStartNanos);
+            previousMinDelayNanos = minDelayNanos;
+            intervalStartNanos = nowNanos;
+            minDelayNanos = Long.MAX_VALUE;
+            completedCount = 0;
+            hasRefused = false;
         }
+        minDelayNanos = Math.min(minDelayNanos, nowNanos - arrivalNanos);
+        completedCount++;
+    }
+
+    private void updateQueueLimit(long elapsedNanos) {
+        long allowedDelayNanos = baseDelayNanos + TARGET_DELAY_NANOS;
+        boolean late = minDelayNanos > allowedDelayNanos;
+        // The delay of a full queue cannot grow.
+        boolean growing = hasRefused || minDelayNanos > previousMinDelayNanos + MAX_DRIFT_NANOS;
+        overloadedIntervalCount = late && growing ? overloadedIntervalCount + 1 : 0;
+        boolean shedding = overloadedIntervalCount >= OVERLOADED_INTERVALS_UNTIL_SHEDDING
+                || (hasRefused && queueLimit < shardCapacity);
+        queueLimit = shedding
+                ? Math.clamp(completedCount * allowedDelayNanos / elapsedNanos, 0, shardCapacity)
+                : shardCapacity;
+        // A queue that shedding holds at the target must not raise the base delay.
+        baseDelayNanos = Math.min(minDelayNanos, baseDelayNanos + (shedding && !late ? 0 : MAX_DRIFT_NANOS));
     }
 }

@@ -69,9 +69,8 @@ final class CommandQueue {
         return getSize() == 0;
     }
 
-    boolean admitsOrder(long nowNanos) {
-        PendingCommand oldest = findInFlight(firstNumber);
-        return admission.admitsOrder(getSize(), oldest == null ? nowNanos : oldest.arrivalNanos, nowNanos);
+    boolean admitsOrder() {
+        return admission.admitsOrder(getSize());
     }
 
     /** Takes ownership of {@code command}, and returns false if it is held. */

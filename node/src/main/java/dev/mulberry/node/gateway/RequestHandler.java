@@ -222,6 +222,6 @@ final class RequestHandler {
                         .tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
             return RATE_LIMIT;
         }
-        return channels.get(shardId).admitsOrder(command.arrivalNanos) ? null : AdmissionControl.OVERLOADED;
+        return channels.get(shardId).admitsOrder() ? null : AdmissionControl.OVERLOADED;
     }
 }

@@ -27,6 +27,7 @@ final class Session {
     private static final int MAX_EXCESS_BYTES = 8 << 20;
 
     private static final int MAX_DEFERRED_BYTES = 3 * 1024;
+    private static final long MAX_INPUT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_INPUT_SHEDDING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
@@ -105,7 +106,7 @@ final class Session {
      */
     boolean isInputBacklogged() {
         long backlogNanos = lastReceiveNanos - inputBacklogSinceNanos;
-        return backlogNanos > AdmissionControl.TARGET_DELAY_NANOS && backlogNanos < MAX_INPUT_SHEDDING_NANOS;
+        return backlogNanos > MAX_INPUT_BACKLOG_NANOS && backlogNanos < MAX_INPUT_SHEDDING_NANOS;
     }
 
     long getLastReceiveNanos() {

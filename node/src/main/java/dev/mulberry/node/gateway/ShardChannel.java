@@ -85,8 +85,8 @@ final class ShardChannel {
         return term;
     }
 
-    boolean admitsOrder(long nowNanos) {
-        return commands.admitsOrder(nowNanos);
+    boolean admitsOrder() {
+        return commands.admitsOrder();
     }
 
     void submitCommand(PendingCommand command) {

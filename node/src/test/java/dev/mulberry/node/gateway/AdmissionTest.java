@@ -11,6 +11,8 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Reason;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest extends VenueFixture {
     @Test
@@ -73,6 +75,33 @@ class AdmissionTest extends VenueFixture {
         venue.runMillis(5);
         assertThat(resumed.getReportTypes().getLast()).isEqualTo(CANCEL_PENDING);
         assertThat(resumed.reasons).containsOnly(Reason.OVERLOADED).hasSize(6001 - resumed.reports.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {55, 70})
+    void refusesNothingOnASlowNetwork(int deliveryIntervalMillis) {
+        venue.deliveryIntervalMillis = deliveryIntervalMillis;
+        for (int requestId = 1; requestId <= 1000; requestId++) {
+            trader.buy(requestId, 0, 1);
+            venue.runMillis(4);
+        }
+        venue.runMillis(500);
+
+        assertThat(trader.reasons).isEmpty();
+        assertThat(trader.reports).hasSize(1000);
+    }
+
+    @Test
+    void refusesNothingWhileANewLeaderIsBrieflySlow() {
+        venue.shipping = false;
+        for (int millis = 1; millis <= 2000; millis++) {
+            leader.committing = millis > 150;
+            leader.maxCommandsPerStep = millis < 450 ? millis % 2 : 2;
+            trader.buy(millis, 0, 1);
+            venue.runMillis(1);
+        }
+
+        assertThat(trader.reasons).isEmpty();
     }
 
     @Test

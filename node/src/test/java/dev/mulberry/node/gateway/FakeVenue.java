@@ -46,6 +46,9 @@ final class FakeVenue implements TimeSource, Transport {
     /** The probability with which a message is lost, with which it is duplicated, and with which it is delayed. */
     double faultProbability;
 
+    /** Messages are delivered only at this interval, which delays each by up to as much. */
+    int deliveryIntervalMillis = 1;
+
     boolean shipping = true;
     UnaryOperator<byte[]> gatewayInputFilter = UnaryOperator.identity();
     UnaryOperator<byte[]> leaderInputFilter = UnaryOperator.identity();
@@ -145,7 +148,9 @@ final class FakeVenue implements TimeSource, Transport {
         for (int step = 0; step < durationMillis; step++) {
             nowMillis++;
             gatewaysByNodeId.values().forEach(gateway -> meter.measureCall(gateway::poll));
-            deliverMessages();
+            if (nowMillis % deliveryIntervalMillis == 0) {
+                deliverMessages();
+            }
             gatewayExecutor.runPendingTasks();
             leaders.forEach(FakeLeader::runStep);
             if (nowMillis % 100 == 0) {
