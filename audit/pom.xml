@@ -18,6 +18,11 @@
       <artifactId>mulberry-testbed</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -1,9 +1,8 @@
 package dev.mulberry.audit;
 
-import dev.mulberry.audit.check.Findings;
 import dev.mulberry.audit.record.Incidents.Retirement;
-import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.recorder.Recorder;
+import dev.mulberry.audit.recorder.RetentionRecorder;
 import dev.mulberry.client.Session;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -13,17 +12,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,8 +38,7 @@ import picocli.CommandLine.Option;
                 + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
-    private static final int CHECK_THREAD_COUNT =
-            Math.min(16, Runtime.getRuntime().availableProcessors());
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
     private enum Site {
         A(0),
@@ -77,6 +73,13 @@ public final class AuditCommand implements Callable<Integer> {
             names = "--replace-site",
             description = "Join a replacement for the lost site. With --config, the caller does that.")
     private boolean replacesSite;
+
+    @Option(
+            names = "--features",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Also audit these: limits, disconnects, fix, retention.")
+    private Set<Feature> features = new HashSet<>();
 
     @Option(names = "--replicas", description = "Replicas per shard, and nodes per site, of the local cluster: 3 or 5.")
     private int replicaCount = 3;
@@ -113,96 +116,109 @@ public final class AuditCommand implements Callable<Integer> {
         if (replacesSite && lostSite == null) {
             throw new CommandLine.ParameterException(new CommandLine(this), "--replace-site needs --lose-site");
         }
-        boolean passed = clusterFile == null ? auditLocalCluster() : auditRunningCluster(clusterFile);
+        if (clusterFile != null && features.contains(Feature.RETENTION)) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this), "--features retention steps all clocks, and cannot be used with --config");
+        }
+        Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
+        boolean passed =
+                clusterFile == null ? auditLocalCluster(directory) : auditRunningCluster(clusterFile, directory);
+        if (passed) {
+            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
+        }
         System.out.println((passed ? "PASSED" : "FAILED") + " with --seed " + seed);
         return passed ? 0 : 1;
     }
 
-    private boolean auditRunningCluster(Path file) throws IOException, InterruptedException, ExecutionException {
-        try (Recorder recorder = new Recorder(ClusterConfiguration.read(file), seed)) {
-            return checkRecord(recorder, startLoad(recorder));
+    private boolean auditRunningCluster(Path file, Path directory)
+            throws IOException, InterruptedException, ExecutionException {
+        try (AuditRun run = new AuditRun(ClusterConfiguration.read(file), seed, /* retention= */ null)) {
+            startLoad(run, listLiveSites().getFirst(), directory);
+            return checkRecord(run);
         }
-    }
-
-    private boolean auditLocalCluster() throws IOException, InterruptedException, ExecutionException {
-        Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
-        boolean passed = auditLocalCluster(directory);
-        if (passed) {
-            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ false);
-        }
-        return passed;
     }
 
     private boolean auditLocalCluster(Path directory) throws IOException, InterruptedException, ExecutionException {
-        LocalClusterOptions.Builder options = LocalClusterOptions.builder(directory)
-                .basePort(basePort)
-                .nodesPerSite(replicaCount)
-                .replicaCount(replicaCount);
-        nodeSettings.forEach(options::nodeSetting);
         LOG.info("Starting {} nodes per site in {}", replicaCount, directory);
-        try (LocalCluster cluster = LocalCluster.start(options.build())) {
-            cluster.waitUntilReady(Duration.ofMinutes(3));
-            try (Recorder recorder = new Recorder(cluster.getConfiguration(), seed)) {
-                Instant loadEnd = startLoad(recorder);
-                FaultInjector faults =
-                        new FaultInjector(cluster, recorder.getIncidents().isolations());
+        try (LocalCluster cluster = LocalCluster.start(buildClusterOptions(directory))) {
+            cluster.waitUntilReady(READY_TIMEOUT);
+            // The site that will be lost is the hardest case for its FIX gateway and for its archived history.
+            int featureSite = Objects.requireNonNullElse(lostSite, Site.A).id;
+            RetentionRecorder retention =
+                    features.contains(Feature.RETENTION) ? writeOldHistory(cluster, featureSite) : null;
+            try (AuditRun run = new AuditRun(cluster.getConfiguration(), seed, retention)) {
+                startLoad(run, featureSite, directory);
+                FaultInjector faults = new FaultInjector(
+                        cluster, run.getRecorder().getIncidents().isolations());
                 int phaseCount = lostSite == null ? 1 : replacesSite ? 3 : 2;
                 faults.injectFaults(seed, Duration.ofSeconds(durationSeconds).dividedBy(phaseCount));
                 if (lostSite != null) {
-                    loseSite(lostSite.id, recorder, faults);
+                    loseSite(lostSite.id, run, faults);
                 }
-                boolean passed = checkRecord(recorder, loadEnd);
-                return passed && cluster.getFailures().isEmpty();
+                return checkRecord(run) && cluster.getFailures().isEmpty();
             } finally {
                 cluster.getFailures().forEach(LOG::error);
             }
         }
     }
 
-    private void loseSite(int site, Recorder recorder, FaultInjector faults) throws IOException, InterruptedException {
-        Session operator = recorder.getOperatorSession((site + 1) % Protocol.MAX_SITE_COUNT);
+    private LocalClusterOptions buildClusterOptions(Path directory) {
+        LocalClusterOptions.Builder options = LocalClusterOptions.builder(directory)
+                .basePort(basePort)
+                .nodesPerSite(replicaCount)
+                .replicaCount(replicaCount);
+        if (features.contains(Feature.RETENTION)) {
+            // History is archived after a snapshot, and the smallest log makes those frequent.
+            options.nodeSetting("history_retention_hours", "1").nodeSetting("log_mib", "64");
+        }
+        nodeSettings.forEach(options::nodeSetting);
+        return options.build();
+    }
+
+    /** Trades while all clocks are two hours slow, which nodes without NTP servers cannot detect. */
+    private static RetentionRecorder writeOldHistory(LocalCluster cluster, int site)
+            throws IOException, InterruptedException {
+        FaultInjector.stepAllClocks(cluster, Duration.ofHours(-2));
+        RetentionRecorder retention = RetentionRecorder.writeHistory(cluster.getConfiguration(), site);
+        FaultInjector.stepAllClocks(cluster, Duration.ZERO);
+        return retention;
+    }
+
+    private void loseSite(int site, AuditRun run, FaultInjector faults) throws IOException, InterruptedException {
+        int survivor = (site + 1) % Protocol.MAX_SITE_COUNT;
+        Session operator = run.getRecorder().getOperatorSession(survivor);
         faults.destroySite(site);
+        run.moveFixGateway(survivor);
         operator.runOperatorCommand("site.retire", Protocol.formatSite(site)).join();
         if (replacesSite) {
             operator.runOperatorCommand("site.join", Protocol.formatSite(site)).join();
-            faults.startReplacement(site, recorder.getInitialIncarnation(site) + 1);
+            faults.startReplacement(site, run.getRecorder().getInitialIncarnation(site) + 1);
         }
     }
 
-    /** Returns the time at which the load ends. */
-    private Instant startLoad(Recorder recorder) {
-        recorder.connectAccounts(accountCount);
-        LOG.info("Sending {} requests/s for {} s with seed {}", requestsPerSecond, durationSeconds, seed);
-        recorder.startLoad(requestsPerSecond, Duration.ofSeconds(durationSeconds));
-        return Instant.now().plusSeconds(durationSeconds);
+    private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException {
+        Duration duration = Duration.ofSeconds(durationSeconds);
+        run.getRecorder().connectAccounts(accountCount);
+        if (features.contains(Feature.FIX)) {
+            run.startFixLoad(fixSite, directory, duration);
+        }
+        if (features.contains(Feature.LIMITS)) {
+            run.getRecorder().startLimitedTrader(duration);
+        }
+        if (features.contains(Feature.DISCONNECTS)) {
+            run.getRecorder().startDisconnectCycle(duration);
+        }
+        run.startLoad(requestsPerSecond, duration);
     }
 
-    private boolean checkRecord(Recorder recorder, Instant loadEnd) throws InterruptedException, ExecutionException {
-        Thread.sleep(Duration.between(Instant.now(), loadEnd));
+    private boolean checkRecord(AuditRun run) throws IOException, InterruptedException, ExecutionException {
         if (lostSite != null) {
+            Recorder recorder = run.getRecorder();
             recorder.getIncidents()
                     .retirements()
                     .add(new Retirement(lostSite.id, recorder.getInitialIncarnation(lostSite.id)));
         }
-        recorder.finishLoad(listLiveSites());
-        LOG.info("Reading the history of sites {}, and checking the record", listLiveSites());
-        Findings findings = new Findings();
-        ObservationCounts counts = new ObservationCounts();
-        try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {
-            List<Callable<Integer>> checks = IntStream.range(0, recorder.getShardCount())
-                    .<Callable<Integer>>mapToObj(shard -> () -> {
-                        ShardRecord shardRecord = recorder.readShardRecord(shard, listLiveSites());
-                        counts.addShard(shardRecord);
-                        findings.checkShard(shardRecord);
-                        return shard;
-                    })
-                    .toList();
-            for (Future<Integer> check : executor.invokeAll(checks)) {
-                check.get();
-            }
-        }
-        System.out.print(counts.formatTable() + findings.formatReport());
-        return findings.getViolatedRules().isEmpty();
+        return run.checkRecord(listLiveSites());
     }
 
     private List<Integer> listLiveSites() {

@@ -48,6 +48,16 @@ final class FaultInjector {
         this.isolations = isolations;
     }
 
+    /** Sets every clock to one {@code offset}, and waits for the probe rounds in which the nodes adopt it. */
+    static void stepAllClocks(LocalCluster cluster, Duration offset) throws InterruptedException {
+        LOG.info("Setting the offset of all clocks to {}", offset);
+        for (NodeConfiguration node : cluster.getConfiguration().nodes()) {
+            cluster.applyFault(new Fault(Kind.CLOCK_OFFSET, node.getName(), offset.toMillis()));
+        }
+        Thread.sleep(Duration.ofSeconds(2));
+        cluster.waitUntilReady(RECOVERY_TIMEOUT);
+    }
+
     /** Starts faults for {@code duration}, and returns when the last is reverted and its nodes are ready. */
     void injectFaults(long seed, Duration duration) throws InterruptedException, ExecutionException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();

@@ -1,5 +1,7 @@
 package dev.mulberry.audit;
 
+import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.Observation.Rejected;
@@ -12,6 +14,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import quickfix.field.ExecType;
+import quickfix.field.MsgType;
 
 /** Counts the observations of a run by kind, which shows the paths that the run reached. Thread-safe. */
 final class ObservationCounts {
@@ -20,11 +24,20 @@ final class ObservationCounts {
     void addShard(ShardRecord shard) {
         for (SessionLog session : shard.sessions()) {
             for (Observation observation : session.observations()) {
-                countsByLabel
-                        .computeIfAbsent(getLabel(shard, observation), _ -> new LongAdder())
-                        .increment();
+                incrementCount(getLabel(shard, observation));
             }
         }
+    }
+
+    void addFixSession(FixLog session) {
+        session.requests().forEach(request -> incrementCount("FIX sent " + request.getText(MsgType.FIELD)));
+        session.answers()
+                .forEach(answer -> incrementCount(
+                        "FIX received " + answer.getText(MsgType.FIELD) + " " + answer.getText(ExecType.FIELD)));
+    }
+
+    void addArchiveRead(ArchiveRead read) {
+        incrementCount((read.refused() ? "Refused " : "Served ") + read.kind());
     }
 
     String formatTable() {
@@ -33,6 +46,10 @@ final class ObservationCounts {
                         .map(entry -> "%-40s%,12d%n"
                                 .formatted(entry.getKey(), entry.getValue().sum()))
                         .collect(Collectors.joining());
+    }
+
+    private void incrementCount(String label) {
+        countsByLabel.computeIfAbsent(label, _ -> new LongAdder()).increment();
     }
 
     private static String getLabel(ShardRecord shard, Observation observation) {

@@ -1,5 +1,8 @@
 package dev.mulberry.audit.check;
 
+import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import java.util.EnumMap;
@@ -38,7 +41,18 @@ public final class Findings {
             new SessionCheck(shard, this, session).checkSession();
             new ConfirmationCheck(shard, this, tracesById).checkConfirmations(session);
             lostOrderCheck.checkOrders(session);
+            new LimitCheck(shard, this, tracesById).checkLimits(session);
+            new DisconnectCheck(shard, this, tracesById).checkPostings(session);
         }
+    }
+
+    /** Checks a FIX session against the final {@code history} of the shard in which it traded. */
+    public void checkFixSession(FixLog session, List<HistoryEvent> history) {
+        new FixCheck(session, this).checkSession(history);
+    }
+
+    public void checkArchiveReads(List<ArchiveRead> reads) {
+        new ArchiveCheck(this).checkReads(reads);
     }
 
     public List<Rule> getViolatedRules() {
@@ -52,10 +66,10 @@ public final class Findings {
         StringBuilder text = new StringBuilder();
         tallies.forEach((rule, tally) -> tally.examples()
                 .forEach(example -> text.append(("%s: %." + MAX_EXAMPLE_LENGTH + "s%n").formatted(rule, example))));
-        text.append("%-8s%-32s%12s%12s%n".formatted("promise", "rule", "checks", "violations"));
-        tallies.forEach((rule, tally) -> text.append("%-8d%-32s%,12d%,12d%n"
+        text.append("%-13s%-32s%12s%12s%n".formatted("promise", "rule", "checks", "violations"));
+        tallies.forEach((rule, tally) -> text.append("%-13s%-32s%,12d%,12d%n"
                 .formatted(
-                        rule.getPromiseNumber(),
+                        rule.getPromise(),
                         rule,
                         tally.checkCount().sum(),
                         tally.violationCount().get())));

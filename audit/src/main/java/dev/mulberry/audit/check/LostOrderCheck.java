@@ -22,12 +22,12 @@ record LostOrderCheck(ShardRecord shard, Findings findings, Map<Long, RequestTra
         for (Observation observation : session.observations().reversed()) {
             restartedLater |= observation instanceof Restarted;
             if (observation instanceof Sent(long _, int site, Order order) && shard.wasRetired(site)) {
-                checkOrder(RequestTrace.getTrace(tracesById, order.requestId()), restartedLater);
+                checkOrder(order, RequestTrace.getTrace(tracesById, order.requestId()), restartedLater);
             }
         }
     }
 
-    private void checkOrder(RequestTrace trace, boolean restartedLater) {
+    private void checkOrder(Order order, RequestTrace trace, boolean restartedLater) {
         List<Report> answers = trace.getAnswers().stream().map(Received::report).toList();
         if (answers.isEmpty() || !isFromRetiredIncarnation(answers.getFirst().eventId())) {
             return;
@@ -45,6 +45,10 @@ record LostOrderCheck(ShardRecord shard, Findings findings, Map<Long, RequestTra
                 .filter(report -> report.reason() == Reason.SITE_RETIRED)
                 .allMatch(report -> report.filledQuantity() == survivingQuantity);
         findings.verifyRule(Rule.LOST_ORDER_ENDS, (endedByCutOff || endedByReport) && quantityCorrect, trace::toString);
+        long minQuantity = RequestCheck.getMinQuantity(order);
+        if (survivingQuantity > 0 && minQuantity > 1) {
+            findings.verifyRule(Rule.MINIMUM_SURVIVES_CUT_OFF, survivingQuantity >= minQuantity, trace::toString);
+        }
     }
 
     private boolean isFromRetiredIncarnation(EventId eventId) {

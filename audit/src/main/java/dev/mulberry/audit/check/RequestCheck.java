@@ -1,6 +1,7 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.Incidents.Halt;
+import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.Observation.Rejected;
 import dev.mulberry.audit.record.Observation.Sent;
@@ -19,8 +20,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks the answers to each request against the request. */
@@ -44,6 +47,7 @@ final class RequestCheck {
 
     void checkRequests(Collection<RequestTrace> traces) {
         List<RequestTrace> cancels = new ArrayList<>();
+        Set<Observation> unobservedRequests = findUnobservedRequests();
         for (RequestTrace trace : traces) {
             List<Received> answers = trace.getAnswers();
             if (trace.getRequest().isCancel()) {
@@ -56,7 +60,7 @@ final class RequestCheck {
                 checkOrderTerms(order, trace, answers);
                 checkHalts(order, trace, answers);
             }
-            if (!(trace.getRequest() instanceof MassCancel)) {
+            if (!(trace.getRequest() instanceof MassCancel) && !unobservedRequests.contains(trace.getFirstCopy())) {
                 findings.verifyRule(
                         Rule.REQUEST_IS_ANSWERED,
                         hasFinalAnswer(trace, answers) || (!answers.isEmpty() && areAllVoid(answers)),
@@ -64,6 +68,19 @@ final class RequestCheck {
             }
         }
         cancels.forEach(this::checkCancel);
+    }
+
+    static long getMinQuantity(Order order) {
+        return order.timeInForce() == TimeInForce.FOK ? order.quantity() : order.minQuantity();
+    }
+
+    /** Returns the requests at a lost site whose answers only sessions at other sites would have recorded. */
+    private Set<Observation> findUnobservedRequests() {
+        return shard.sessions().stream()
+                .filter(session -> !session.subscribed())
+                .flatMap(session -> session.observations().stream())
+                .filter(observation -> observation instanceof Sent sent && shard.wasRetired(sent.site()))
+                .collect(Collectors.toSet());
     }
 
     private static boolean hasFinalAnswer(RequestTrace trace, List<Received> answers) {
@@ -114,10 +131,9 @@ final class RequestCheck {
             }
         }
         if (filledQuantity > 0) {
-            long minQuantity = order.timeInForce() == TimeInForce.FOK ? order.quantity() : order.minQuantity();
             findings.verifyRule(
                     Rule.ORDER_TERMS_RESPECTED,
-                    fillsValid && filledQuantity >= minQuantity && filledQuantity <= order.quantity(),
+                    fillsValid && filledQuantity >= getMinQuantity(order) && filledQuantity <= order.quantity(),
                     trace::toString);
         }
     }

@@ -105,7 +105,9 @@ record RequestTrace(List<Sent> copies, List<Rejected> rejections, List<Received>
 
     private static void addReport(Map<Long, RequestTrace> tracesById, Received received) {
         Report report = received.report();
-        getTrace(tracesById, report.requestId()).reports.add(received);
+        if (!received.isUnsolicited()) {
+            getTrace(tracesById, report.requestId()).reports.add(received);
+        }
         // A trader's fill counts against the posting even if the dealer never receives it.
         long relatedId = report.isFill() && !report.maker() ? report.counterpartyRequestId() : report.targetRequestId();
         if (received.isLogged() && relatedId != 0) {

@@ -1,6 +1,6 @@
 package dev.mulberry.audit.check;
 
-/** The checked properties, each with the number of its promise in docs/guarantees.md. */
+/** The checked properties, each with the number of its promise in docs/guarantees.md or the name of its feature. */
 public enum Rule {
     /** In timestamp order, the fills of a posting never exceed its last final quantity. Void fills count too. */
     NO_OVERSELL(1),
@@ -29,6 +29,8 @@ public enum Rule {
     CUT_OFF_IS_REPORTED(2),
     /** An order that was open at a retired site ends, and an expiry for that reason states its surviving fills. */
     LOST_ORDER_ENDS(2),
+    /** The fills of an order that survive the loss of its site reach its minimum, or none survives. */
+    MINIMUM_SURVIVES_CUT_OFF(2),
 
     /** The final history is identical at every site. */
     SITES_CONVERGE(3),
@@ -61,15 +63,43 @@ public enum Rule {
     /** The wall time of an event is within the clock bound of the interval between its request and its report. */
     CLOCK_WITHIN_BOUND(5),
     /** No hybrid timestamp is further ahead than the clock bound. */
-    TIMESTAMP_WITHIN_BOUND(5);
+    TIMESTAMP_WITHIN_BOUND(5),
 
-    private final int promiseNumber;
+    /** No order above an account's maximum quantity runs, nor more through one node than its rate and burst allow. */
+    LIMIT_IS_ENFORCED("limits"),
+    /** No request is refused for a limit that its account does not have, or has not reached. */
+    LIMIT_REFUSES_ONLY_EXCESS("limits"),
+
+    /** Each posting of a closed session with cancel-on-disconnect is cancelled, unless its site is lost. */
+    DISCONNECT_CANCELS_POSTINGS("disconnects"),
+    /** A site does not cancel those postings while the session is connected. */
+    CONNECTION_KEEPS_POSTINGS("disconnects"),
+
+    /** A FIX session receives each fill of its account once, and a bust for exactly those that the history lacks. */
+    FIX_FILLS_MATCH_HISTORY("fix"),
+    /** Each FIX fill is followed by one confirmation or one bust. */
+    FIX_FILL_IS_CONFIRMED("fix"),
+    /** An execution report states the sum of the order's fills, within the accepted terms. None follows its end. */
+    FIX_ORDER_IS_CONSISTENT("fix"),
+    /** A ClOrdID names one order and has one outcome, and the final mass cancel leaves no order open. */
+    FIX_REQUEST_HAS_ONE_OUTCOME("fix"),
+
+    /** Some site refuses a read of events that are older than the retention period. */
+    OLD_HISTORY_IS_ARCHIVED("retention"),
+    /** Such a read is complete or refused. Only a read from the beginning starts later, and it has no gap. */
+    ARCHIVING_LEAVES_NO_GAP("retention");
+
+    private final String promise;
 
     Rule(int promiseNumber) {
-        this.promiseNumber = promiseNumber;
+        this(Integer.toString(promiseNumber));
     }
 
-    int getPromiseNumber() {
-        return promiseNumber;
+    Rule(String promise) {
+        this.promise = promise;
+    }
+
+    String getPromise() {
+        return promise;
     }
 }

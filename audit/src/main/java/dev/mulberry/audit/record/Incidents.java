@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The faults and operator commands that change what a rule demands. Any thread may add to the lists during the run. */
-public record Incidents(List<Retirement> retirements, List<Isolation> isolations, List<Halt> halts) {
+public record Incidents(
+        List<Retirement> retirements, List<Isolation> isolations, List<Halt> halts, List<Limit> limits) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
 
@@ -14,7 +15,14 @@ public record Incidents(List<Retirement> retirements, List<Isolation> isolations
     /** The period from the answer that every node enforces a halt to the sending of the resume. */
     public record Halt(int instrumentId, long startWallNanos, long endWallNanos) {}
 
+    /** The limits that an account had throughout the run. Such an account trades in one shard. */
+    public record Limit(int accountId, long maxQuantity, long maxRequestsPerSecond) {}
+
     public Incidents() {
-        this(new CopyOnWriteArrayList<>(), new CopyOnWriteArrayList<>(), new CopyOnWriteArrayList<>());
+        this(
+                new CopyOnWriteArrayList<>(),
+                new CopyOnWriteArrayList<>(),
+                new CopyOnWriteArrayList<>(),
+                new CopyOnWriteArrayList<>());
     }
 }

@@ -25,6 +25,11 @@ public sealed interface Observation {
         public boolean isLogged() {
             return report.eventId().position() != LogPosition.START;
         }
+
+        /** Returns whether the report answers no request, as after cancel-on-disconnect. */
+        public boolean isUnsolicited() {
+            return report.requestId() == 0;
+        }
     }
 
     /** The session ended a request without a report. */
@@ -41,6 +46,12 @@ public sealed interface Observation {
 
     /** The application closed the session, and continues from its resume token. */
     record Restarted() implements Observation {}
+
+    /** The session logged on at a node. */
+    record Connected() implements Observation {}
+
+    /** A session with cancel-on-disconnect lost its node or was closed. */
+    record Disconnected(long wallNanos) implements Observation {}
 
     /** A query was sent. Its answer must reflect everything that the session observed before. */
     record ReadStarted(long readId) implements Observation {}

@@ -21,7 +21,7 @@ public record ShardRecord(
     /**
      * The observations of one session, in the order in which it made them. An account may have several sessions.
      *
-     * @param subscribed false if the session's leader route omits this shard
+     * @param subscribed false if the session's leader route omits this shard, or its reports were not recorded
      */
     public record SessionLog(int accountId, boolean subscribed, List<Observation> observations) {}
 

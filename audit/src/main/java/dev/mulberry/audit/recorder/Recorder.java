@@ -56,6 +56,9 @@ public final class Recorder implements AutoCloseable {
     /** One in this many shards has its stable history read during the faults. */
     private static final int FOLLOWED_SHARD_STRIDE = 16;
 
+    private static final long LIMITED_QUANTITY = 17;
+    private static final long LIMITED_REQUESTS_PER_SECOND = 50;
+
     private static final Duration IDLE_PERIOD = Duration.ofSeconds(4);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -69,25 +72,31 @@ public final class Recorder implements AutoCloseable {
     private final List<RecordingSession> traders = new ArrayList<>();
     private final List<RecordingSession> routedTraders = new ArrayList<>();
     private final List<RecordingSession> dealers = new ArrayList<>();
+    private final List<RecordingSession> limitedTraders = new ArrayList<>();
+    private final List<SessionOptions> dealerOptions = new ArrayList<>();
     private final Map<Integer, List<Future<HistoryRead>>> earlyReadsByShard = new HashMap<>();
     private final Incidents incidents = new Incidents();
     private final HistoryReader historyReader;
     private @Nullable Future<Instrument> haltTask;
+    private Future<Map<Integer, List<SessionLog>>> disconnectTask = CompletableFuture.completedFuture(Map.of());
 
     public Recorder(ClusterConfiguration cluster, long seed) throws IOException {
         this.cluster = cluster;
         random = new SplittableRandom(seed);
         operatorClient = MulberryClient.create(cluster.getAuthorityCertificateFile(), Protocol.MAX_SITE_COUNT);
-        SessionOptions options = SessionOptions.of("operator", cluster.readOperatorSecret());
         for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-            operatorsBySite.add(operatorClient
-                    .connect(cluster.getClientAddresses(site), options)
-                    .join());
+            operatorsBySite.add(connectOperator(operatorClient, cluster, site));
         }
         for (int index = 0; index < CLIENT_THREAD_COUNT; index++) {
             tradingClients.add(MulberryClient.create(cluster.getAuthorityCertificateFile()));
         }
         historyReader = new HistoryReader(operatorsBySite);
+    }
+
+    static Session connectOperator(MulberryClient client, ClusterConfiguration cluster, int site) throws IOException {
+        return client.connect(
+                        cluster.getClientAddresses(site), SessionOptions.of("operator", cluster.readOperatorSecret()))
+                .join();
     }
 
     public Session getOperatorSession(int site) {
@@ -125,6 +134,7 @@ public final class Recorder implements AutoCloseable {
             RequestGenerator generator = new RequestGenerator(account.role(), instruments, random.split());
             int site = random.nextInt(Protocol.MAX_SITE_COUNT);
             if (account.role() == AccountRole.DEALER) {
+                dealerOptions.add(options);
                 logons.add(addSession(dealers, options, null, generator).connectToSite(site));
                 logons.add(addSession(dealers, options, null, generator)
                         .connectToSite((site + 1) % Protocol.MAX_SITE_COUNT));
@@ -159,9 +169,37 @@ public final class Recorder implements AutoCloseable {
                                 .toList()));
     }
 
+    /** Adds a trader who sends four times as fast as the account's limit allows, and sometimes too large a quantity. */
+    public void startLimitedTrader(Duration duration) {
+        AccountDefinition account = new AccountDefinition(
+                namePrefix + "limited",
+                AccountRole.TRADER,
+                Secrets.generateSecret(),
+                LIMITED_QUANTITY,
+                LIMITED_REQUESTS_PER_SECOND);
+        new Administration(getOperatorSession(0)).loadAccounts(List.of(account)).join();
+        List<Instrument> instruments = listInstruments(0).stream()
+                .filter(instrument -> instrument.shard() == getShardCount() - 1)
+                .toList();
+        RequestGenerator generator = new RequestGenerator(AccountRole.TRADER, instruments, random.split());
+        RecordingSession trader =
+                addSession(limitedTraders, SessionOptions.of(account.name(), account.secret()), null, generator);
+        trader.connectToSite(0).join();
+        incidents
+                .limits()
+                .add(new Incidents.Limit(trader.getAccountId(), LIMITED_QUANTITY, LIMITED_REQUESTS_PER_SECOND));
+        trader.startLoad(4.0 * LIMITED_REQUESTS_PER_SECOND, duration);
+    }
+
+    public void startDisconnectCycle(Duration duration) {
+        DisconnectCycle cycle = new DisconnectCycle(operatorClient, cluster, listInstruments(0), random.split());
+        disconnectTask = executor.submit(() -> cycle.runCycles(dealerOptions, duration));
+    }
+
     /** Waits for the outstanding answers, buys all remaining inventory, and closes the trading sessions. */
     public void finishLoad(List<Integer> liveSites) throws InterruptedException, ExecutionException {
         Instrument haltedInstrument = Objects.requireNonNull(haltTask).get();
+        disconnectTask.get();
         waitUntil("sessions are idle", this::areSessionsIdle);
         for (int site : liveSites) {
             new Administration(getOperatorSession(site))
@@ -188,8 +226,8 @@ public final class Recorder implements AutoCloseable {
         for (Future<HistoryRead> read : pendingReads) {
             reads.add(read.get());
         }
-        List<SessionLog> logs =
-                streamSessions().map(session -> session.getLog(shard)).toList();
+        List<SessionLog> logs = new ArrayList<>(disconnectTask.get().getOrDefault(shard, List.of()));
+        streamSessions().forEach(session -> logs.add(session.getLog(shard)));
         List<EventId> cutOffs = logs.stream()
                 .flatMap(log -> log.observations().stream())
                 .filter(HistoryLost.class::isInstance)
@@ -248,7 +286,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** Returns after the timeout as well, because the checks then name what is missing. */
-    private static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
         LOG.info("Waiting until {}", description);
         long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
         Thread.sleep(IDLE_PERIOD);
@@ -281,6 +319,6 @@ public final class Recorder implements AutoCloseable {
     }
 
     private Stream<RecordingSession> streamSessions() {
-        return Stream.of(traders, routedTraders, dealers).flatMap(List::stream);
+        return Stream.of(traders, routedTraders, limitedTraders, dealers).flatMap(List::stream);
     }
 }

@@ -3,6 +3,7 @@ package dev.mulberry.audit.recorder;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.Observation.BookRead;
 import dev.mulberry.audit.record.Observation.Confirmed;
+import dev.mulberry.audit.record.Observation.Connected;
 import dev.mulberry.audit.record.Observation.HistoryLost;
 import dev.mulberry.audit.record.Observation.OlderStateAccepted;
 import dev.mulberry.audit.record.Observation.ReadStarted;
@@ -141,12 +142,13 @@ final class RecordingSession implements SessionListener {
         return lastActivityWallNanos;
     }
 
+    int getAccountId() {
+        return getSession().getLogon().accountId();
+    }
+
     /** Must not be called before the client is closed. */
     SessionLog getLog(int shard) {
-        return new SessionLog(
-                getSession().getLogon().accountId(),
-                route == null || route.hasShard(shard),
-                observationsByShard.get(shard));
+        return new SessionLog(getAccountId(), route == null || route.hasShard(shard), observationsByShard.get(shard));
     }
 
     @Override
@@ -189,6 +191,7 @@ final class RecordingSession implements SessionListener {
     public void onConnected(LogonDetails logon) {
         connected = true;
         disconnectedSeconds = 0;
+        observationsByShard.forEach(observations -> observations.add(new Connected()));
         if (olderStateAccepted) {
             olderStateAccepted = false;
             observationsByShard.forEach(observations -> observations.add(new OlderStateAccepted()));

@@ -32,6 +32,9 @@ final class RequestGenerator {
     private static final long PRICE_STEP = Prices.parse("0.25");
     private static final long SWEEP_QUANTITY = 1_000_000_000;
 
+    /** Only a sweep buys at this price. */
+    static final long SWEEP_PRICE = MIN_PRICE + PRICE_LEVEL_COUNT * PRICE_STEP;
+
     private final AccountRole role;
     private final List<Instrument> instruments;
     private final RandomGenerator random;
@@ -49,7 +52,7 @@ final class RequestGenerator {
 
     /** Returns a DAY order that takes everything posted against {@code side}, from all sites. */
     static Request createSweep(long requestId, Instrument instrument, Side side) {
-        long price = side == Side.BUY ? MIN_PRICE + PRICE_LEVEL_COUNT * PRICE_STEP : MIN_PRICE;
+        long price = side == Side.BUY ? SWEEP_PRICE : MIN_PRICE;
         return new Order(
                 requestId,
                 instrument,

@@ -2,7 +2,9 @@ package dev.mulberry.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Halt;
 import dev.mulberry.audit.record.Incidents.Isolation;
 import dev.mulberry.audit.record.Incidents.Retirement;
@@ -18,12 +20,14 @@ import dev.mulberry.audit.record.ShardRecord.HistoryRead;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -150,6 +154,45 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.NO_OVERSELL);
     }
 
+    @Test
+    void acceptsOrdersOnlyWithinRateAndBurst() {
+        limitTrader(100, 1);
+        builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.RATE_LIMIT);
+        builder.rejectRequest(builder.sendOrder(SITE_B, 101), Reason.QUANTITY_LIMIT);
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.LIMIT_IS_ENFORCED);
+    }
+
+    @Test
+    void acceptsUnsolicitedCancelAfterDisconnect() {
+        disconnectDealer();
+        cancelWithoutRequest();
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void acceptsFixBustOnlyOfFillThatHistoryLacks() {
+        builder.fix.bustFill();
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_FILLS_MATCH_HISTORY);
+
+        builder.fix.history.clear();
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void acceptsReadFromBeginningOnlyAsSuffix() {
+        addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_BEGINNING, 1, 3);
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_BEGINNING, 1, 2);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.ARCHIVING_LEAVES_NO_GAP);
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
@@ -197,7 +240,53 @@ class FindingsTest {
                         SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
             case TIMESTAMP_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ZERO, Duration.ofMillis(601));
+            case MINIMUM_SURVIVES_CUT_OFF -> this::splitFillOrKillOrderAtCutOff;
+            case LIMIT_IS_ENFORCED -> () -> limitTrader(99, 1);
+            case LIMIT_REFUSES_ONLY_EXCESS ->
+                () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.RATE_LIMIT);
+            case DISCONNECT_CANCELS_POSTINGS -> this::disconnectDealer;
+            case CONNECTION_KEEPS_POSTINGS ->
+                () -> {
+                    cancelWithoutRequest();
+                    disconnectDealer();
+                };
+            case FIX_FILLS_MATCH_HISTORY -> builder.fix.history::clear;
+            case FIX_FILL_IS_CONFIRMED -> () -> builder.fix.replaceText("35=AE|17=x", "35=AE|17=y");
+            case FIX_ORDER_IS_CONSISTENT -> () -> builder.fix.replaceText("14=4|151=0", "14=5|151=0");
+            case FIX_REQUEST_HAS_ONE_OUTCOME -> () -> builder.fix.answers.add("35=9|11=2");
+            case OLD_HISTORY_IS_ARCHIVED -> builder.archiveReads::clear;
+            case ARCHIVING_LEAVES_NO_GAP -> () -> addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_CURSOR, 1, 3);
         };
+    }
+
+    private void limitTrader(long maxQuantity, long maxRequestsPerSecond) {
+        builder.incidents
+                .limits()
+                .add(new Incidents.Limit(builder.trader.accountId(), maxQuantity, maxRequestsPerSecond));
+    }
+
+    private void disconnectDealer() {
+        builder.dealer.observations().add(new Observation.Disconnected(++builder.nowNanos));
+    }
+
+    private void cancelWithoutRequest() {
+        builder.addDealerReport(SITE_A, ReportType.CANCELLED, 0, soldOutPosting.requestId(), 0, 100);
+    }
+
+    private void addArchiveRead(ArchiveRead.Kind kind, int startIndex, int endIndex) {
+        List<EventId> events = RecordBuilder.OLD_EVENTS;
+        builder.archiveReads.add(new ArchiveRead(kind, SITE_A, events, events.subList(startIndex, endIndex), false));
+    }
+
+    private void splitFillOrKillOrderAtCutOff() {
+        Post post = builder.addPosting(SITE_A, 10);
+        Order whole =
+                Order.buy(1000, RecordBuilder.BOND, RecordBuilder.PRICE, 10).withTimeInForce(TimeInForce.FOK);
+        Order half = Order.buy(whole.requestId(), RecordBuilder.BOND, RecordBuilder.PRICE, 5);
+        builder.sendRequest(builder.trader, SITE_C, whole);
+        builder.addFill(SITE_C, half, post);
+        builder.retireSite(builder.addUnshippedFill(SITE_C, half, post));
+        builder.addDealerReport(SITE_A, ReportType.IN_DOUBT, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
     }
 
     private void addRead(Observation answer) {

@@ -1,5 +1,6 @@
 package dev.mulberry.audit.check;
 
+import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 final class RecordBuilder {
     static final Instrument BOND = new Instrument(0, "BOND", 0);
     static final long PRICE = 100;
+    static final List<EventId> OLD_EVENTS = List.of(new EventId(1, 0, 1), new EventId(1, 0, 2), new EventId(1, 0, 3));
 
     final SessionLog dealer = new SessionLog(1, true, new ArrayList<>());
     final SessionLog trader = new SessionLog(2, true, new ArrayList<>());
@@ -39,6 +41,9 @@ final class RecordBuilder {
     final List<HistoryRead> historyReads = new ArrayList<>();
     final List<EventId> cutOffs = new ArrayList<>();
     final Incidents incidents = new Incidents();
+    final FixRecordBuilder fix = new FixRecordBuilder();
+    final List<ArchiveRead> archiveReads = new ArrayList<>(
+            List.of(new ArchiveRead(ArchiveRead.Kind.REPORTS_FROM_TOKEN, 0, OLD_EVENTS, List.of(), true)));
 
     long nowNanos = TimeUnit.HOURS.toNanos(1);
     long wallOffsetNanos;
@@ -50,6 +55,8 @@ final class RecordBuilder {
     List<Rule> findViolatedRules() {
         Findings findings = new Findings();
         findings.checkShard(new ShardRecord(sessions, history, historyReads, cutOffs, incidents));
+        fix.checkRecord(findings);
+        findings.checkArchiveReads(archiveReads);
         return findings.getViolatedRules();
     }
 
@@ -193,7 +200,7 @@ final class RecordBuilder {
         addEvent(report);
     }
 
-    private <T extends Request> T sendRequest(SessionLog session, int site, T request) {
+    <T extends Request> T sendRequest(SessionLog session, int site, T request) {
         session.observations().add(new Sent(++nowNanos, site, request));
         return request;
     }

@@ -1,0 +1,116 @@
+package dev.mulberry.audit;
+
+import dev.mulberry.audit.check.Findings;
+import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.recorder.FixRecorder;
+import dev.mulberry.audit.recorder.Recorder;
+import dev.mulberry.audit.recorder.RetentionRecorder;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The recorders of one run, from the start of the load to the printed findings. The caller applies the faults. */
+final class AuditRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditRun.class);
+    private static final int CHECK_THREAD_COUNT =
+            Math.min(16, Runtime.getRuntime().availableProcessors());
+
+    private final ClusterConfiguration cluster;
+    private final long seed;
+    private final Recorder recorder;
+    private final @Nullable RetentionRecorder retention;
+    private final Findings findings = new Findings();
+    private final ObservationCounts counts = new ObservationCounts();
+    private @Nullable FixRecorder fix;
+    private Instant loadEnd = Instant.EPOCH;
+
+    AuditRun(ClusterConfiguration cluster, long seed, @Nullable RetentionRecorder retention) throws IOException {
+        this.cluster = cluster;
+        this.seed = seed;
+        this.retention = retention;
+        recorder = new Recorder(cluster, seed);
+    }
+
+    Recorder getRecorder() {
+        return recorder;
+    }
+
+    void startFixLoad(int site, Path directory, Duration duration) throws IOException {
+        fix = new FixRecorder(cluster, site, directory, seed);
+        fix.startLoad(duration);
+    }
+
+    void moveFixGateway(int site) throws IOException {
+        if (fix != null) {
+            fix.moveToSite(site);
+        }
+    }
+
+    void startLoad(int requestsPerSecond, Duration duration) {
+        LOG.info("Sending {} requests/s for {} s with seed {}", requestsPerSecond, duration.toSeconds(), seed);
+        recorder.startLoad(requestsPerSecond, duration);
+        loadEnd = Instant.now().plus(duration);
+    }
+
+    /** Waits for the end of the load, prints the findings, and returns whether every rule held. */
+    boolean checkRecord(List<Integer> liveSites) throws IOException, InterruptedException, ExecutionException {
+        Thread.sleep(Duration.between(Instant.now(), loadEnd));
+        if (fix != null) {
+            fix.finishLoad();
+        }
+        recorder.finishLoad(liveSites);
+        LOG.info("Reading the history of sites {}, and checking the record", liveSites);
+        try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {
+            List<Callable<Integer>> checks = IntStream.range(0, recorder.getShardCount())
+                    .<Callable<Integer>>mapToObj(shard -> () -> {
+                        checkShard(shard, liveSites);
+                        return shard;
+                    })
+                    .toList();
+            for (Future<Integer> check : executor.invokeAll(checks)) {
+                check.get();
+            }
+        }
+        if (retention != null) {
+            List<ArchiveRead> reads = retention.readExpiredHistory(liveSites);
+            reads.forEach(counts::addArchiveRead);
+            findings.checkArchiveReads(reads);
+        }
+        System.out.print(counts.formatTable() + findings.formatReport());
+        return findings.getViolatedRules().isEmpty();
+    }
+
+    @Override
+    public void close() {
+        if (fix != null) {
+            fix.close();
+        }
+        recorder.close();
+    }
+
+    private void checkShard(int shard, List<Integer> liveSites) throws InterruptedException, ExecutionException {
+        ShardRecord shardRecord = recorder.readShardRecord(shard, liveSites);
+        counts.addShard(shardRecord);
+        findings.checkShard(shardRecord);
+        if (fix != null) {
+            for (FixLog session : fix.listLogs(shard)) {
+                counts.addFixSession(session);
+                findings.checkFixSession(session, shardRecord.history());
+            }
+        }
+    }
+}

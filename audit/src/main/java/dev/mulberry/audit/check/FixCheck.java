@@ -1,0 +1,156 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.FixLog.Fields;
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.protocol.Prices;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quickfix.field.ClOrdID;
+import quickfix.field.CumQty;
+import quickfix.field.ExecID;
+import quickfix.field.ExecRefID;
+import quickfix.field.ExecType;
+import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.LeavesQty;
+import quickfix.field.MsgType;
+import quickfix.field.OrderID;
+import quickfix.field.OrderQty;
+import quickfix.field.Price;
+import quickfix.field.SecondaryExecID;
+import quickfix.field.Side;
+import quickfix.field.TimeInForce;
+
+/** Checks one FIX session against docs/fix.md, the execution report rules of FIX 4.4 and the final history. */
+final class FixCheck {
+    private record Trade(String fillId, long price, long quantity) {}
+
+    private final FixLog session;
+    private final Findings findings;
+    private final Map<String, List<Fields>> requestsByClOrdId;
+
+    FixCheck(FixLog session, Findings findings) {
+        this.session = session;
+        this.findings = findings;
+        requestsByClOrdId = groupByTag(session.requests().stream(), ClOrdID.FIELD);
+    }
+
+    void checkSession(List<HistoryEvent> history) {
+        checkFills(history.stream()
+                .filter(event -> event.isFill()
+                        && (event.accountId() == session.accountId()
+                                || event.postingAccountId() == session.accountId()))
+                .map(event -> new Trade(event.eventId().toString(), event.price(), event.quantity()))
+                .collect(Collectors.toCollection(HashSet::new)));
+        groupByTag(streamAnswers(MsgType.FIELD, MsgType.EXECUTION_REPORT), OrderID.FIELD)
+                .forEach((orderId, reports) -> {
+                    if (!orderId.equals("NONE")) {
+                        checkOrder(reports);
+                    }
+                });
+        Map<String, List<Fields>> answersByClOrdId = groupByTag(session.answers().stream(), ClOrdID.FIELD);
+        for (Fields request : session.requests()) {
+            checkOutcome(request, answersByClOrdId.getOrDefault(request.getText(ClOrdID.FIELD), List.of()));
+        }
+    }
+
+    private void checkFills(Set<Trade> unreportedTrades) {
+        Map<String, List<Fields>> bustsByExecId =
+                groupByTag(streamAnswers(ExecType.FIELD, ExecType.TRADE_CANCEL), ExecRefID.FIELD);
+        Map<String, List<Fields>> confirmationsByExecId =
+                groupByTag(streamAnswers(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT), ExecID.FIELD);
+        streamAnswers(ExecType.FIELD, ExecType.TRADE).forEach(fill -> {
+            List<Fields> busts = bustsByExecId.getOrDefault(fill.getText(ExecID.FIELD), List.of());
+            List<Fields> confirmations = confirmationsByExecId.getOrDefault(fill.getText(ExecID.FIELD), List.of());
+            Trade trade = new Trade(
+                    fill.getText(SecondaryExecID.FIELD),
+                    Prices.parse(fill.getText(LastPx.FIELD)),
+                    fill.getNumber(LastQty.FIELD));
+            Supplier<String> evidence = () -> fill + " has busts " + busts + " and confirmations " + confirmations;
+            findings.verifyRule(
+                    Rule.FIX_FILLS_MATCH_HISTORY, unreportedTrades.remove(trade) == busts.isEmpty(), evidence);
+            findings.verifyRule(Rule.FIX_FILL_IS_CONFIRMED, busts.size() + confirmations.size() == 1, evidence);
+        });
+        findings.verifyRule(
+                Rule.FIX_FILLS_MATCH_HISTORY,
+                unreportedTrades.isEmpty(),
+                () -> "account " + session.accountId() + " missed " + unreportedTrades);
+    }
+
+    private void checkOrder(List<Fields> reports) {
+        long filledQuantity = 0;
+        boolean open = true;
+        for (Fields report : reports) {
+            boolean isFill = report.hasValue(ExecType.FIELD, ExecType.TRADE);
+            if (isFill) {
+                filledQuantity += report.getNumber(LastQty.FIELD);
+            } else if (report.hasValue(ExecType.FIELD, ExecType.TRADE_CANCEL)) {
+                filledQuantity -= report.getNumber(LastQty.FIELD);
+            }
+            long leavesQuantity = report.getNumber(LeavesQty.FIELD);
+            findings.verifyRule(
+                    Rule.FIX_ORDER_IS_CONSISTENT,
+                    report.getNumber(CumQty.FIELD) == filledQuantity
+                            && (leavesQuantity == 0
+                                    || filledQuantity + leavesQuantity == report.getNumber(OrderQty.FIELD))
+                            && (!isFill || (open && isWithinTerms(report))),
+                    () -> report + " in " + reports);
+            open &= leavesQuantity > 0;
+        }
+        Fields order = getRequest(reports.getFirst());
+        if (order.hasValue(TimeInForce.FIELD, TimeInForce.FILL_OR_KILL)) {
+            findings.verifyRule(
+                    Rule.FIX_ORDER_IS_CONSISTENT,
+                    filledQuantity == 0 || filledQuantity == order.getNumber(OrderQty.FIELD),
+                    reports::toString);
+        }
+        findings.verifyRule(Rule.FIX_REQUEST_HAS_ONE_OUTCOME, !open, reports::toString);
+    }
+
+    /** The seller is a dealer, whose old price another site may use until it hears of a replace. */
+    private boolean isWithinTerms(Fields fill) {
+        Fields request = getRequest(fill);
+        return fill.getNumber(CumQty.FIELD) <= request.getNumber(OrderQty.FIELD)
+                && (request.hasValue(Side.FIELD, Side.SELL)
+                        || Prices.parse(fill.getText(LastPx.FIELD)) <= Prices.parse(request.getText(Price.FIELD)));
+    }
+
+    private void checkOutcome(Fields request, List<Fields> answers) {
+        long outcomeCount = switch (request.getText(MsgType.FIELD)) {
+            case MsgType.ORDER_SINGLE ->
+                groupByTag(answers.stream(), OrderID.FIELD).size();
+            case MsgType.ORDER_CANCEL_REQUEST -> countOutcomes(answers, ExecType.CANCELED);
+            case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> countOutcomes(answers, ExecType.REPLACED);
+            default -> answers.size();
+        };
+        findings.verifyRule(Rule.FIX_REQUEST_HAS_ONE_OUTCOME, outcomeCount == 1, () -> request + " got " + answers);
+    }
+
+    private static long countOutcomes(List<Fields> answers, char successType) {
+        return answers.stream()
+                .filter(answer -> answer.hasValue(ExecType.FIELD, successType)
+                        || answer.hasValue(MsgType.FIELD, MsgType.ORDER_CANCEL_REJECT))
+                .count();
+    }
+
+    private Fields getRequest(Fields answer) {
+        return Objects.requireNonNull(
+                        requestsByClOrdId.get(answer.getText(ClOrdID.FIELD)), () -> "ClOrdID was never sent: " + answer)
+                .getFirst();
+    }
+
+    private Stream<Fields> streamAnswers(int tag, Object value) {
+        return session.answers().stream().filter(answer -> answer.hasValue(tag, value));
+    }
+
+    private static Map<String, List<Fields>> groupByTag(Stream<Fields> messages, int tag) {
+        return messages.collect(Collectors.groupingBy(message -> message.getText(tag)));
+    }
+}

@@ -1,0 +1,148 @@
+package dev.mulberry.audit.recorder;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.FixLog.Fields;
+import dev.mulberry.client.model.AccountDefinition;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Scanner;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
+import org.agrona.CloseHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
+import quickfix.DefaultSessionFactory;
+import quickfix.MemoryStoreFactory;
+import quickfix.Message;
+import quickfix.MessageUtils;
+import quickfix.Responder;
+import quickfix.SLF4JLogFactory;
+import quickfix.Session;
+import quickfix.SessionFactory;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.field.MsgType;
+import quickfix.field.Password;
+import quickfix.field.TransactTime;
+
+/**
+ * A stock QuickFIX/J initiator that records its application messages. It reconnects, resends and validates each answer
+ * against the FIX 4.4 dictionary; an answer that fails is not recorded, so the checks miss it. Thread-safe.
+ */
+final class FixInitiator extends ApplicationAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(FixInitiator.class);
+    private static final Duration RECONNECT_INTERVAL = Duration.ofSeconds(1);
+    private static final Pattern MESSAGE = Pattern.compile("(?s).*?\\x0110=\\d{3}\\x01");
+
+    private final String secret;
+    private final Session session;
+    private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
+    private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
+
+    FixInitiator(AccountDefinition account) {
+        secret = account.secret();
+        SessionID id = new SessionID("FIX.4.4", account.name(), "MULBERRY");
+        SessionSettings settings = new SessionSettings();
+        settings.setString(id, SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.INITIATOR_CONNECTION_TYPE);
+        settings.setBool(id, Session.SETTING_NON_STOP_SESSION, true);
+        settings.setLong(id, Session.SETTING_HEARTBTINT, 30);
+        settings.setLong(id, "ReconnectInterval", RECONNECT_INTERVAL.toSeconds());
+        try {
+            session = new DefaultSessionFactory(this, new MemoryStoreFactory(), new SLF4JLogFactory(settings))
+                    .create(id, settings);
+        } catch (ConfigError e) {
+            throw new IllegalStateException("cannot create FIX session " + id, e);
+        }
+    }
+
+    /** Keeps the session connected until the thread is interrupted. */
+    void runConnections(FixGatewayProcess gateway) throws InterruptedException, IOException {
+        while (true) {
+            try (Socket socket = gateway.openSocket();
+                    Scanner input = new Scanner(socket.getInputStream(), ISO_8859_1)) {
+                session.setResponder(new SocketResponder(socket));
+                session.next();
+                for (String text; (text = input.findWithinHorizon(MESSAGE, 0)) != null; ) {
+                    session.next(MessageUtils.parse(session, text));
+                }
+            } catch (Exception e) {
+                LOG.info("The connection of {} failed: {}", session.getSessionID(), e.toString());
+            }
+            session.disconnect("the connection ended", /* logError= */ false);
+            Thread.sleep(RECONNECT_INTERVAL.multipliedBy(11).dividedBy(10));
+        }
+    }
+
+    /** Without a connection, the request is stored, and resent when the gateway asks for it. */
+    void sendRequest(Fields request) {
+        Message message = new Message();
+        request.valuesByTag()
+                .forEach((tag, value) -> (tag == MsgType.FIELD ? message.getHeader() : message).setString(tag, value));
+        message.setField(new TransactTime());
+        requests.add(request);
+        session.send(message);
+    }
+
+    boolean isLoggedOn() {
+        return session.isLoggedOn();
+    }
+
+    int countAnswers() {
+        return answers.size();
+    }
+
+    FixLog getLog(int accountId) {
+        return new FixLog(accountId, List.copyOf(requests), List.copyOf(answers));
+    }
+
+    @Override
+    public void toAdmin(Message message, SessionID id) {
+        if (getType(message).equals(MsgType.LOGON)) {
+            message.setString(Password.FIELD, secret);
+        }
+    }
+
+    @Override
+    public void fromApp(Message message, SessionID id) {
+        Map<Integer, String> valuesByTag = new TreeMap<>(Map.of(MsgType.FIELD, getType(message)));
+        message.iterator()
+                .forEachRemaining(field ->
+                        valuesByTag.put(field.getTag(), field.getObject().toString()));
+        answers.add(new Fields(valuesByTag));
+    }
+
+    private static String getType(Message message) {
+        return message.getHeader().getOptionalString(MsgType.FIELD).orElseThrow();
+    }
+
+    private record SocketResponder(Socket socket) implements Responder {
+        @Override
+        public boolean send(String text) {
+            try {
+                socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+                return true;
+            } catch (IOException _) {
+                return false;
+            }
+        }
+
+        @Override
+        public void disconnect() {
+            CloseHelper.quietClose(socket);
+        }
+
+        @Override
+        public String getRemoteAddress() {
+            return String.valueOf(socket.getRemoteSocketAddress());
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.mulberry.audit.recorder;
+
+import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.server.config.ClusterConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records a dealer and a trader who trade through a FIX gateway, which is killed and restarted at random. */
+public final class FixRecorder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FixRecorder.class);
+    private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
+
+    private record Party(int accountId, FixInitiator initiator, FixRequestGenerator generator) {}
+
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<Party> parties = new ArrayList<>();
+    private final List<Future<?>> loadTasks = new ArrayList<>();
+    private final FixGatewayProcess gateway;
+    private final IsolatedMarket market;
+    private final SplittableRandom random;
+    private volatile int site;
+
+    /** Starts a gateway for {@code site}, with its files in {@code directory}. */
+    public FixRecorder(ClusterConfiguration cluster, int site, Path directory, long seed) throws IOException {
+        this.site = site;
+        random = new SplittableRandom(seed);
+        try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
+            market = IsolatedMarket.create(Recorder.connectOperator(client, cluster, site), "fix-");
+            for (AccountDefinition account : List.of(market.dealer(), market.trader())) {
+                Session session = client.connect(
+                                cluster.getClientAddresses(site), IsolatedMarket.createOptions(account))
+                        .join();
+                parties.add(new Party(
+                        session.getLogon().accountId(),
+                        new FixInitiator(account),
+                        new FixRequestGenerator(
+                                account.role(), market.instrument().symbol(), random.split())));
+            }
+        }
+        gateway = new FixGatewayProcess(cluster, directory);
+        gateway.restartAtSite(site);
+    }
+
+    /** Starts the load and the gateway's restarts, which end by themselves after {@code duration}. */
+    public void startLoad(Duration duration) {
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        for (Party party : parties) {
+            var _ = executor.submit(() -> {
+                party.initiator().runConnections(gateway);
+                return party;
+            });
+            loadTasks.add(executor.submit(() -> {
+                while (System.nanoTime() - deadlineNanos < 0) {
+                    party.initiator().sendRequest(party.generator().drawRequest());
+                    Thread.sleep(REQUEST_INTERVAL);
+                }
+                return party;
+            }));
+        }
+        loadTasks.add(executor.submit(() -> {
+            restartGatewayUntil(deadlineNanos);
+            return gateway;
+        }));
+    }
+
+    /** Restarts the gateway for another site, as its operator does when a site is lost. */
+    public void moveToSite(int newSite) throws IOException {
+        site = newSite;
+        restartGateway();
+    }
+
+    /** Cancels every open order, and waits for the outstanding answers. */
+    public void finishLoad() throws InterruptedException, ExecutionException {
+        for (Future<?> task : loadTasks) {
+            task.get();
+        }
+        parties.forEach(party -> party.initiator().sendRequest(party.generator().createMassCancel()));
+        AtomicInteger previousCount = new AtomicInteger();
+        Recorder.waitUntil("FIX sessions are idle", () -> {
+            int answerCount = parties.stream()
+                    .mapToInt(party -> party.initiator().countAnswers())
+                    .sum();
+            return previousCount.getAndSet(answerCount) == answerCount
+                    && parties.stream().allMatch(party -> party.initiator().isLoggedOn());
+        });
+    }
+
+    /** Returns the sessions that traded in {@code shard}. Thread-safe. */
+    public List<FixLog> listLogs(int shard) {
+        return shard == market.instrument().shard()
+                ? parties.stream()
+                        .map(party -> party.initiator().getLog(party.accountId()))
+                        .toList()
+                : List.of();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        gateway.close();
+    }
+
+    private void restartGatewayUntil(long deadlineNanos) throws InterruptedException, IOException {
+        while (true) {
+            Duration uptime = Duration.ofMillis(random.nextLong(1000, 15_000));
+            if (System.nanoTime() + uptime.toNanos() - deadlineNanos > 0) {
+                return;
+            }
+            Thread.sleep(uptime);
+            restartGateway();
+        }
+    }
+
+    private synchronized void restartGateway() throws IOException {
+        LOG.info("Fault: kill the FIX gateway, and restart it for site {}", Protocol.formatSite(site));
+        gateway.restartAtSite(site);
+    }
+}
