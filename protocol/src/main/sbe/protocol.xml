@@ -5,7 +5,7 @@
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="1"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="2"
                    byteOrder="littleEndian"
                    description="The client protocol: generated codecs, stream framing and shared value formats">
   <types>
@@ -159,6 +159,15 @@
   <!-- Client: limits the SubscribeReports that follows to some shards. Requests for any other shard are rejected. -->
   <sbe:message name="SelectShards" id="15" sinceVersion="1">
     <field name="shardMask" id="1" type="uint64" description="One bit for each shard id"/>
+  </sbe:message>
+
+  <!--
+    Client: flow control, without which only TCP slows the report stream. Reports stop once the node has sent limitBytes
+    of frames of all kinds on this connection, or at the end of the replay page that crosses it. They continue from history
+    when a later message raises the limit. Other answers are not held back.
+  -->
+  <sbe:message name="LimitReports" id="16" sinceVersion="2">
+    <field name="limitBytes" id="1" type="int64"/>
   </sbe:message>
 
   <!--

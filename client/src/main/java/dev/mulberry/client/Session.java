@@ -95,6 +95,19 @@ public final class Session implements AutoCloseable {
         driver.enqueueRequest(request);
     }
 
+    /**
+     * Pauses or resumes the report stream. After a pause the listener still receives up to one window and one replay page.
+     * Later reports wait in the venue's history, while requests, queries and failover keep working.
+     *
+     * @throws IllegalStateException if the session was opened without {@code SessionOptions.withReportWindow}
+     */
+    public void setReportsPaused(boolean paused) {
+        if (!driver.getCore().hasReportWindow()) {
+            throw new IllegalStateException("setReportsPaused requires SessionOptions.withReportWindow");
+        }
+        driver.enqueueTask(() -> driver.getCore().setReportsPaused(paused));
+    }
+
     /** Looks up {@code symbol}, first in the client's directory. Fails with {@code UNKNOWN_INSTRUMENT} if there is none. */
     public CompletableFuture<Instrument> findInstrument(String symbol) {
         if (!Instrument.isValidSymbol(symbol)) {

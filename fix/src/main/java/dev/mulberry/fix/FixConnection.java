@@ -1,12 +1,9 @@
 package dev.mulberry.fix;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.Reason;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -51,24 +48,23 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private static final int LOGON_TIMEOUT_SECONDS = 15;
     private static final Duration VENUE_CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final int TOKEN_INTERVAL_SECONDS = 10;
-    private static final long MAX_UNSENT_BYTES = 64L << 20;
+    private static final int REPORT_WINDOW_BYTES = 1 << 20;
 
     private final GatewayContext context;
     private final Channel channel;
+    private final ConnectionOutput output;
     private final StepQueue steps;
 
     /** Separate from the client's messages, so that a cancel does not wait behind a replay. */
     private final StepQueue reportSteps;
 
     private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+    private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
     private final Future<?> timer;
-    private StringBuilder uncommittedOutput = new StringBuilder();
-    private long outputTransactionNumber;
     private @Nullable SessionID sessionId;
     private @Nullable VenueBridge bridge;
     private @Nullable SessionLayer session;
     private int ageSeconds;
-    private int largestWriteBytes;
     private boolean disconnected;
 
     FixConnection(GatewayContext context, Channel channel) {
@@ -76,8 +72,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         this.channel = channel;
         Runnable overflowAction =
                 () -> logOut(Reason.OVERLOADED + ": too many messages are queued; log on again to continue");
-        this.steps = new StepQueue(channel.eventLoop(), context.commit(), overflowAction);
-        this.reportSteps = new StepQueue(channel.eventLoop(), context.commit(), overflowAction);
+        this.output = new ConnectionOutput(channel, context.store(), context.commit());
+        this.steps = new StepQueue(
+                channel.eventLoop(),
+                context.commit(),
+                paused -> channel.config().setAutoRead(!paused),
+                overflowAction);
+        this.reportSteps =
+                new StepQueue(channel.eventLoop(), context.commit(), new ReportFlowControl(), overflowAction);
         reportSteps.addStep(() -> loggedOn, () -> {});
         this.timer = channel.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
@@ -92,7 +94,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             String symbol = readField(text, MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)
                     ? ""
                     : readField(text, Symbol.FIELD);
-            CompletableFuture<Session> venueSession = bridge.getVenueSession();
             steps.addStep(
                     () -> symbol.isEmpty()
                             ? venueSession
@@ -117,13 +118,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public boolean send(String message) {
-        if (outputTransactionNumber != context.store().getTransactionNumber()) {
-            outputTransactionNumber = context.store().getTransactionNumber();
-            StringBuilder output = new StringBuilder();
-            uncommittedOutput = output;
-            context.commit().deferOutput(() -> flushOutput(output));
-        }
-        uncommittedOutput.append(message);
+        output.addMessage(message);
         return true;
     }
 
@@ -175,8 +170,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             logOut(Reason.INVALID_ARGUMENT + ": cancel-on-disconnect needs a HeartBtInt above 0");
             return;
         }
-        SessionOptions options =
-                SessionOptions.of(account, readField(logon, Password.FIELD)).withConnectTimeout(VENUE_CONNECT_TIMEOUT);
+        SessionOptions options = SessionOptions.of(account, readField(logon, Password.FIELD))
+                .withConnectTimeout(VENUE_CONNECT_TIMEOUT)
+                .withReportWindow(REPORT_WINDOW_BYTES);
         if (dropCopy) {
             options = options.withDropCopy();
         } else if (!context.settings().cancelOnDisconnect().isZero()) {
@@ -185,6 +181,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         VenueBridge created = new VenueBridge(
                 context, options.withResumeToken(context.readResumeToken(id)), reportSteps, this::logOut);
         bridge = created;
+        created.getVenueSession().thenAccept(venueSession::complete);
         steps.addStep(created::getVenueSession, () -> completeLogon(id, created, logon));
     }
 
@@ -258,19 +255,21 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         return logout.toString();
     }
 
-    /** Runs on the redo log's thread, which alone uses {@code largestWriteBytes}. */
-    private void flushOutput(StringBuilder output) {
-        // The answer to a ResendRequest is one write, which may exceed the limit however fast the client reads.
-        largestWriteBytes = Math.max(largestWriteBytes, output.length());
-        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES + largestWriteBytes) {
-            LOGGER.info("Disconnecting {}: it has not read {} bytes", sessionId, MAX_UNSENT_BYTES);
-            channel.close();
-        } else {
-            channel.writeAndFlush(Unpooled.wrappedBuffer(output.toString().getBytes(ISO_8859_1)));
-        }
-    }
-
     private static String readField(String message, int tag) {
         return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+    }
+
+    /** Slows the venue's reports to the pace of the client, and a replay also to that of the database. */
+    private final class ReportFlowControl implements StepQueue.FlowControl {
+        @Override
+        public void setSourcePaused(boolean paused) {
+            // A future that is incomplete here holds only a pause: no step runs, and so none resumes, before the logon.
+            venueSession.thenAccept(venue -> venue.setReportsPaused(paused));
+        }
+
+        @Override
+        public boolean isOutputBlocked(boolean backlogged) {
+            return output.isBlocked() || (backlogged && context.store().isDatabaseLagging());
+        }
     }
 }

@@ -51,6 +51,11 @@ final class Store implements AutoCloseable {
         return writer.getFailure();
     }
 
+    /** Returns whether bulk work should wait, so that the event loop never blocks on the database. */
+    boolean isDatabaseLagging() {
+        return writer.isDatabaseLagging();
+    }
+
     /** Returns the number of the open transaction. */
     long getTransactionNumber() {
         return transactionNumber;

@@ -78,6 +78,10 @@ final class StoreWriter implements AutoCloseable {
         return appliedNumber;
     }
 
+    boolean isDatabaseLagging() {
+        return writePermits.availablePermits() < MAX_UNAPPLIED_WRITE_COUNT / 2;
+    }
+
     void submitTransaction(Transaction transaction) {
         writePermits.acquireUninterruptibly(transaction.countPermits());
         unlogged.add(transaction);

@@ -256,6 +256,24 @@ class FixGatewayTest {
         dealer.expectMessage("11=offer|150=F|14=30|151=2970");
     }
 
+    /** A fill from another site takes two steps, so this replay is twice the queue's capacity. */
+    @Test
+    void aReplayLongerThanTheStepQueueArrivesWholeOnOneConnection() throws Exception {
+        int fillCount = StepQueue.CAPACITY;
+        dealer.sendRequest("D", "11=large|54=2|40=2|44=99|38=30000000|" + bond);
+        dealer.expectMessage("11=large|150=0");
+        venue.awaitOffer(1, bond, "99");
+        venue.crashAndRestartGateway(0, 0);
+        venue.buyUnits(1, bond, fillCount);
+
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
+
+        for (int filledQuantity = 1; filledQuantity <= fillCount; filledQuantity++) {
+            assertThat(getField(dealer.receiveMessage(), 14)).isEqualTo(Integer.toString(filledQuantity));
+            assertThat(getField(dealer.receiveMessage(), 35)).isEqualTo("AE");
+        }
+    }
+
     @Test
     void crashesWithOrdersInFlightNeitherRepeatNorLoseAFill() throws Exception {
         int orderCount = 400;

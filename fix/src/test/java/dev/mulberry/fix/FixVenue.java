@@ -2,9 +2,11 @@ package dev.mulberry.fix;
 
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Order;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -21,7 +23,9 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -32,6 +36,8 @@ import quickfix.Message;
 /** A real cluster of three sites, with a FIX gateway at each. */
 final class FixVenue implements AutoCloseable {
     static final String PASSWORD_FIELD = "554=a-secret-for-the-test-accounts";
+
+    private static final int MAX_PENDING_ORDER_COUNT = 1000;
 
     private static DataDictionary dictionary;
 
@@ -89,8 +95,7 @@ final class FixVenue implements AutoCloseable {
 
     void awaitOffer(int site, String symbolField, String price) throws Exception {
         try (Session session = connectOperator(site)) {
-            Instrument instrument = session.findInstrument(symbolField.substring("55=".length()))
-                    .get();
+            Instrument instrument = findInstrument(session, symbolField);
             while (session.getBook(instrument, 1).get().offers().stream()
                     .noneMatch(level -> level.price() == Prices.parse(price))) {
                 Thread.onSpinWait();
@@ -100,15 +105,27 @@ final class FixVenue implements AutoCloseable {
 
     /** Reprices a posting through a native session at site a. Amends with an id below {@code requestId} are then stale. */
     void amendPosting(String account, String symbolField, long postingId, long requestId) throws Exception {
-        try (Session session = client.connect(
-                        cluster.getConfiguration().getClientAddresses(0),
-                        SessionOptions.of(account, PASSWORD_FIELD.substring("554=".length())))
-                .get()) {
-            Instrument instrument = session.findInstrument(symbolField.substring("55=".length()))
-                    .get();
+        try (Session session = connectAccount(0, account)) {
+            Instrument instrument = findInstrument(session, symbolField);
             session.submit(new Amend(requestId, instrument, postingId, Prices.parse("98"), 0))
                     .getOutcome()
                     .get();
+        }
+    }
+
+    /** Buys {@code orderCount} single units at {@code site} through a native session. */
+    void buyUnits(int site, String symbolField, int orderCount) throws Exception {
+        try (Session session = connectAccount(site, addAccount(AccountRole.TRADER))) {
+            Instrument instrument = findInstrument(session, symbolField);
+            Queue<RequestHandle> pendingOrders = new ArrayDeque<>();
+            int fillCount = 0;
+            while (fillCount < orderCount) {
+                while (pendingOrders.size() < Math.min(MAX_PENDING_ORDER_COUNT, orderCount - fillCount)) {
+                    pendingOrders.add(
+                            session.submit(Order.buy(session.nextRequestId(), instrument, Prices.parse("100"), 1)));
+                }
+                fillCount += (int) pendingOrders.remove().getOutcome().get().getFilledQuantity();
+            }
         }
     }
 
@@ -165,6 +182,17 @@ final class FixVenue implements AutoCloseable {
         Stream.of(gateways).forEach(FixGateway::close);
         client.close();
         cluster.close();
+    }
+
+    private static Instrument findInstrument(Session session, String symbolField) throws Exception {
+        return session.findInstrument(symbolField.substring("55=".length())).get();
+    }
+
+    private Session connectAccount(int site, String account) throws Exception {
+        return client.connect(
+                        cluster.getConfiguration().getClientAddresses(site),
+                        SessionOptions.of(account, PASSWORD_FIELD.substring("554=".length())))
+                .get();
     }
 
     private Session connectOperator(int site) throws Exception {

@@ -54,6 +54,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private long heartbeatSentNanos;
     private long lastSentNanos;
     private long lastReceivedNanos;
+    private long receivedBytes;
     private long waitingSinceNanos;
 
     GatewayLink(
@@ -95,6 +96,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Returns how long the node has owed an answer and sent nothing. */
     long getSilenceNanos(long nowNanos) {
         return waitingSinceNanos == NOT_WAITING ? 0 : nowNanos - waitingSinceNanos;
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
     }
 
     boolean isNodeReady() {
@@ -186,6 +191,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     @Override
     public void onBytes(DirectBuffer buffer, int offset, int length) {
         lastReceivedNanos = nanoClock.getAsLong();
+        receivedBytes += length;
         if (heartbeatOutstanding) {
             owner.onHeartbeatAnswered(lastReceivedNanos - heartbeatSentNanos);
         }

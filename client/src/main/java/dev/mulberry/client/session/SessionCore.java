@@ -51,6 +51,7 @@ public final class SessionCore {
     private final PendingRequests requests;
     private final PendingQueries queries;
     private final ReportStream reports;
+    private final ReportWindow window;
     private final long connectDeadlineNanos;
 
     private SiteLinks links;
@@ -75,6 +76,7 @@ public final class SessionCore {
         this.requests = new PendingRequests(cursors, codecs.requests, options, listener);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
         this.reports = new ReportStream(codecs, cursors, requests, listener, getShardMask());
+        this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
                 nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
         this.links = new SiteLinks(connector, options, codecs, nanoClock, random, new LinkHandler());
@@ -118,6 +120,15 @@ public final class SessionCore {
         requests.onSiteChanged();
     }
 
+    /** Returns whether the session can pause its reports. Thread-safe. */
+    public boolean hasReportWindow() {
+        return window.isEnabled();
+    }
+
+    public void setReportsPaused(boolean paused) {
+        window.setPaused(paused);
+    }
+
     /** Returns a token that covers every report delivered so far, including one that the listener is handling. */
     public ResumeToken getResumeToken() {
         return cursors.createToken(getShardMask());
@@ -136,6 +147,10 @@ public final class SessionCore {
                     + options.getConnectTimeout().toMillis() + " ms"
                     + (lastFailure == null ? "" : "; last failure: " + lastFailure.getMessage());
             closeSession(new MulberryException(Reason.UNAVAILABLE, detail, lastFailure));
+        }
+        GatewayLink activeLink = links.getActiveLink();
+        if (activeLink != null) {
+            window.advanceLimit(activeLink);
         }
         long deadlineNanos = Math.min(queries.poll(nowNanos), requests.poll(links.getWriter(), nowNanos));
         deadlineNanos =
@@ -170,8 +185,10 @@ public final class SessionCore {
         private final RequestRejectedDecoder requestRejected = new RequestRejectedDecoder();
 
         @Override
-        public void onActivated(LogonDetails newLogon, FrameWriter writer) {
+        public void onActivated(LogonDetails newLogon, GatewayLink link) {
             logon = newLogon;
+            window.startLink(link);
+            FrameWriter writer = link.getWriter();
             boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();
             if (route != null) {
                 writer.endFrame(writer.beginFrame(new SelectShardsEncoder()).shardMask(route.shardMask()));

@@ -19,6 +19,7 @@ public final class SessionOptions {
     private Duration connectTimeout = Duration.ofSeconds(30);
     private Duration requestTimeout = Duration.ofSeconds(30);
     private int maxPendingRequests = 65_536;
+    private int reportWindowBytes = ReportWindow.UNLIMITED;
 
     private SessionOptions(String account, Supplier<String> secretSupplier) {
         this.account = account;
@@ -95,6 +96,17 @@ public final class SessionOptions {
         return copyWith(copy -> copy.maxPendingRequests = count);
     }
 
+    /**
+     * Lets the node send at most {@code windowBytes} of reports ahead, which enables {@code Session.setReportsPaused}. A
+     * listener that queues reports for another thread needs this to bound its queue. Default: only TCP slows the stream.
+     */
+    public SessionOptions withReportWindow(int windowBytes) {
+        if (windowBytes < 1) {
+            throw new IllegalArgumentException("windowBytes must be positive: " + windowBytes);
+        }
+        return copyWith(copy -> copy.reportWindowBytes = windowBytes);
+    }
+
     /** Returns the default options for this account and secret. */
     public SessionOptions withDefaults() {
         return new SessionOptions(account, secretSupplier);
@@ -149,6 +161,10 @@ public final class SessionOptions {
         return maxPendingRequests;
     }
 
+    int getReportWindowBytes() {
+        return reportWindowBytes;
+    }
+
     private SessionOptions copyWith(Consumer<SessionOptions> change) {
         SessionOptions copy = new SessionOptions(account, secretSupplier);
         copy.cancelOnDisconnect = cancelOnDisconnect;
@@ -161,6 +177,7 @@ public final class SessionOptions {
         copy.connectTimeout = connectTimeout;
         copy.requestTimeout = requestTimeout;
         copy.maxPendingRequests = maxPendingRequests;
+        copy.reportWindowBytes = reportWindowBytes;
         change.accept(copy);
         return copy;
     }

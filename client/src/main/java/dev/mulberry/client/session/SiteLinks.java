@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SiteLinks implements GatewayLink.Owner {
     /** Receives the events of the active link. */
     interface Handler extends FrameReader.Handler {
-        void onActivated(LogonDetails logon, FrameWriter writer);
+        void onActivated(LogonDetails logon, GatewayLink link);
 
         void onDeactivated(MulberryException cause);
 
@@ -102,6 +102,11 @@ final class SiteLinks implements GatewayLink.Owner {
         this.primaryDueNanos = nanoClock.getAsLong();
         this.spareDueNanos = primaryDueNanos + FIRST_LOGON_TIMEOUT_NANOS;
         this.urgentSpareDueNanos = spareDueNanos;
+    }
+
+    @Nullable
+    GatewayLink getActiveLink() {
+        return active ? primary : null;
     }
 
     /** Returns the output of the active link, or null while there is none. */
@@ -240,7 +245,7 @@ final class SiteLinks implements GatewayLink.Owner {
 
     private void activateLink(GatewayLink link, LogonDetails logon) {
         active = true;
-        handler.onActivated(logon, link.getWriter());
+        handler.onActivated(logon, link);
     }
 
     /** Takes the next step back to the home node, if one is due. No answer may be outstanding. */

@@ -13,6 +13,7 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutEncoder;
@@ -85,6 +86,7 @@ final class FakeSite implements Connector {
         final List<Long> requestIds = new ArrayList<>();
         final List<Integer> templateIds = new ArrayList<>();
         final List<Long> unconfirmedPositions = new ArrayList<>();
+        final List<Long> reportLimits = new ArrayList<>();
         Cursor resumeCursor;
         Cursor lastOrderCursor;
         long lastQueryId;
@@ -194,6 +196,8 @@ final class FakeSite implements Connector {
                     requestIds.add(frame.decode(new CancelDecoder()).requestId());
                 case MassCancelDecoder.TEMPLATE_ID ->
                     requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
+                case LimitReportsDecoder.TEMPLATE_ID ->
+                    reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
                 case BookQueryDecoder.TEMPLATE_ID ->
                     lastQueryId = frame.decode(new BookQueryDecoder()).queryId();
                 default -> {}

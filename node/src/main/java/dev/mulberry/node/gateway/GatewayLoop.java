@@ -20,6 +20,7 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
+import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
@@ -239,6 +240,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case SelectShardsDecoder.TEMPLATE_ID -> sessions.onSelectShards(session, frame);
                 case SubscribeReportsDecoder.TEMPLATE_ID -> sessions.onSubscribeReports(session, frame);
+                case LimitReportsDecoder.TEMPLATE_ID -> sessions.onLimitReports(session, frame);
                 case LogoutDecoder.TEMPLATE_ID -> session.close();
                 case LogonDecoder.TEMPLATE_ID -> session.logOut(Reason.PROTOCOL_VIOLATION, "the session is logged on");
                 case ShardLeadersQueryDecoder.TEMPLATE_ID -> queries.onShardLeadersQuery(session, frame);

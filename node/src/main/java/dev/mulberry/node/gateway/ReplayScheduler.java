@@ -51,7 +51,7 @@ final class ReplayScheduler {
         List<ReportStream> writableStreams = new ArrayList<>();
         for (ReportStream stream :
                 Objects.requireNonNullElse(groupsByReplayId.remove(replayId), List.<ReportStream>of())) {
-            (stream.session.isWritable() ? writableStreams : waitingStreams).add(stream);
+            (stream.session.acceptsReports() ? writableStreams : waitingStreams).add(stream);
         }
         return writableStreams;
     }
@@ -76,7 +76,7 @@ final class ReplayScheduler {
         List<ReportStream> group = new ArrayList<>();
         for (int remainingCount = waitingStreams.size(); remainingCount > 0; remainingCount--) {
             ReportStream stream = waitingStreams.remove();
-            if (stream.session.isWritable()
+            if (stream.session.acceptsReports()
                     && group.size() < MAX_GROUP_SIZE
                     && (group.isEmpty() || getGroupKey(stream) == getGroupKey(group.getFirst()))) {
                 group.add(stream);

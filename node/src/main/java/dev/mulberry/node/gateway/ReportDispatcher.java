@@ -176,7 +176,7 @@ final class ReportDispatcher {
             if (!recipient || position <= stream.delivered.get(origin)) {
                 continue;
             }
-            if (replayGroup == null && !session.isWritable()) {
+            if (replayGroup == null && !session.acceptsReports()) {
                 context.getCounter("gateway_stream_pauses").increment();
                 pauseStream(stream);
                 continue;

@@ -43,6 +43,8 @@ final class Session {
     /** An upper bound on the connection's unsent bytes, which saves a call per report. */
     private long unsentBytes;
 
+    private long writtenBytes;
+    private long reportLimitBytes = Long.MAX_VALUE;
     private boolean flushScheduled;
     private long deferredUntilNanos = Loop.NO_DEADLINE;
     private long lastWriteNanos;
@@ -241,6 +243,15 @@ final class Session {
         return !closed && isOutputBelow(context.getPauseThresholdBytes());
     }
 
+    /** Returns whether the session is writable and below the limit of the client's last {@code LimitReports}. */
+    boolean acceptsReports() {
+        return writtenBytes + getOutputLength() < reportLimitBytes && isWritable();
+    }
+
+    void setReportLimitBytes(long limitBytes) {
+        reportLimitBytes = limitBytes;
+    }
+
     void closeIfOverflowing() {
         if (!isOutputBelow(context.getPauseThresholdBytes() + MAX_EXCESS_BYTES)) {
             logOut(
@@ -308,6 +319,7 @@ final class Session {
         if (output != null && output.getLength() > 0) {
             connection.send(output.getBuffer(), 0, output.getLength());
             unsentBytes += output.getLength();
+            writtenBytes += output.getLength();
             output.clear();
         }
     }

@@ -12,6 +12,7 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
 final class SessionRegistry {
@@ -124,6 +126,14 @@ final class SessionRegistry {
                     Reason.OVERLOADED, "the account already has " + MAX_SUBSCRIBERS_PER_ACCOUNT + " sessions here");
         } else {
             startStreams(session, accountId, request);
+        }
+    }
+
+    void onLimitReports(Session session, Frame frame) {
+        boolean wasBlocked = !session.acceptsReports();
+        session.setReportLimitBytes(frame.decode(new LimitReportsDecoder()).limitBytes());
+        if (wasBlocked) {
+            IntStream.range(0, channels.size()).forEach(context::requestChannelPoll);
         }
     }
 

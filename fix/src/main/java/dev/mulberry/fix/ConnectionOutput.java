@@ -1,0 +1,67 @@
+package dev.mulberry.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes one connection's messages to its socket, once per transaction and after its commit. Owned by the event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class ConnectionOutput {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionOutput.class);
+
+    private static final long BLOCKING_UNSENT_BYTES = 2L << 20;
+
+    /** Only direct answers to the client's messages, which do not wait, can take the output this far. */
+    private static final long MAX_UNSENT_BYTES = 64L << 20;
+
+    private final Channel channel;
+    private final Store store;
+    private final GroupCommit commit;
+
+    private StringBuilder uncommittedText = new StringBuilder();
+    private long transactionNumber;
+
+    /** Includes the bytes that wait for their commit. */
+    private long unsentBytes;
+
+    private int largestWriteBytes;
+
+    ConnectionOutput(Channel channel, Store store, GroupCommit commit) {
+        this.channel = channel;
+        this.store = store;
+        this.commit = commit;
+    }
+
+    void addMessage(String message) {
+        if (transactionNumber != store.getTransactionNumber()) {
+            transactionNumber = store.getTransactionNumber();
+            StringBuilder text = new StringBuilder();
+            uncommittedText = text;
+            commit.deferOutput(() -> {
+                byte[] bytes = text.toString().getBytes(ISO_8859_1);
+                channel.eventLoop().execute(() -> writeBytes(bytes));
+            });
+        }
+        uncommittedText.append(message);
+        unsentBytes += message.length();
+        largestWriteBytes = Math.max(largestWriteBytes, uncommittedText.length());
+    }
+
+    /** Returns whether reports must wait until the client has read more. */
+    boolean isBlocked() {
+        return unsentBytes >= BLOCKING_UNSENT_BYTES;
+    }
+
+    private void writeBytes(byte[] bytes) {
+        // The answer to a ResendRequest is one write, which may exceed the limit however fast the client reads.
+        if (unsentBytes > MAX_UNSENT_BYTES + largestWriteBytes) {
+            LOGGER.info("Disconnecting {}: it has not read {} bytes", channel.remoteAddress(), unsentBytes);
+            channel.close();
+        } else {
+            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> unsentBytes -= bytes.length);
+        }
+    }
+}
