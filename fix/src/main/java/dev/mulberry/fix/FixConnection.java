@@ -2,13 +2,11 @@ package dev.mulberry.fix;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.MulberryException;
-import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Objects;
@@ -20,35 +18,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.FieldMap;
-import quickfix.FixVersions;
 import quickfix.Message;
-import quickfix.MessageUtils;
 import quickfix.Responder;
 import quickfix.SessionID;
 import quickfix.field.BeginString;
-import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
-import quickfix.field.NewPassword;
-import quickfix.field.Password;
 import quickfix.field.SenderCompID;
-import quickfix.field.SenderSubID;
 import quickfix.field.SendingTime;
 import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
 import quickfix.field.Text;
-import quickfix.field.Username;
 
 /** One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class FixConnection extends SimpleChannelInboundHandler<String> implements Responder {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixConnection.class);
-    private static final String GATEWAY_COMP_ID = "MULBERRY";
-    private static final String DROP_COPY_SUB_ID = "DROPCOPY";
     private static final int LOGON_TIMEOUT_SECONDS = 15;
-    private static final Duration VENUE_CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final int TOKEN_INTERVAL_SECONDS = 10;
-    private static final int REPORT_WINDOW_BYTES = 1 << 20;
 
     private final GatewayContext context;
     private final Channel channel;
@@ -90,15 +77,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         if (sessionId == null) {
             context.commit().runStep(() -> authenticateClient(text));
         } else if (bridge != null) {
-            // A cancel needs no lookup, whose answer could arrive behind a replay.
-            String symbol = readField(text, MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)
-                    ? ""
-                    : readField(text, Symbol.FIELD);
-            steps.addStep(
-                    () -> symbol.isEmpty()
-                            ? venueSession
-                            : venueSession.thenCompose(venue -> venue.findInstrument(symbol)),
-                    () -> receiveMessage(text));
+            CompletableFuture<?> lookup = lookUpInstrument(text);
+            steps.addStep(() -> lookup, () -> receiveMessage(text, lookup));
         }
     }
 
@@ -147,39 +127,20 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     private void authenticateClient(String logon) {
-        String account = readField(logon, SenderCompID.FIELD);
-        String username = readField(logon, Username.FIELD);
-        boolean dropCopy = readField(logon, SenderSubID.FIELD).equals(DROP_COPY_SUB_ID);
-        SessionID id = new SessionID(
-                FixVersions.BEGINSTRING_FIX44, GATEWAY_COMP_ID, "", account, dropCopy ? DROP_COPY_SUB_ID : "");
+        LogonRequest request = new LogonRequest(logon, context.settings().cancelOnDisconnect());
+        SessionID id = request.getSessionId();
         sessionId = id;
-        if (!MessageUtils.isLogon(logon)
-                || !readField(logon, TargetCompID.FIELD).equals(GATEWAY_COMP_ID)
-                || !(username.isEmpty() || username.equals(account))) {
-            logOut(Reason.PROTOCOL_VIOLATION + ": expected a Logon with TargetCompID " + GATEWAY_COMP_ID
-                    + ", and the account as SenderCompID and Username");
+        try {
+            request.requireValid();
+        } catch (RequestRefusal refusal) {
+            logOut(refusal.getText());
             return;
-        }
-        if (!readField(logon, NewPassword.FIELD).isEmpty()) {
-            logOut(Reason.NOT_PERMITTED + ": NewPassword is not supported; an operator rotates secrets");
-            return;
-        }
-        if (!dropCopy
-                && !context.settings().cancelOnDisconnect().isZero()
-                && readField(logon, HeartBtInt.FIELD).matches("0+")) {
-            logOut(Reason.INVALID_ARGUMENT + ": cancel-on-disconnect needs a HeartBtInt above 0");
-            return;
-        }
-        SessionOptions options = SessionOptions.of(account, readField(logon, Password.FIELD))
-                .withConnectTimeout(VENUE_CONNECT_TIMEOUT)
-                .withReportWindow(REPORT_WINDOW_BYTES);
-        if (dropCopy) {
-            options = options.withDropCopy();
-        } else if (!context.settings().cancelOnDisconnect().isZero()) {
-            options = options.withCancelOnDisconnect(context.settings().cancelOnDisconnect());
         }
         VenueBridge created = new VenueBridge(
-                context, options.withResumeToken(context.readResumeToken(id)), reportSteps, this::logOut);
+                context,
+                request.createVenueOptions().withResumeToken(context.readResumeToken(id)),
+                reportSteps,
+                this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);
         steps.addStep(created::getVenueSession, () -> completeLogon(id, created, logon));
@@ -188,10 +149,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private void completeLogon(SessionID id, VenueBridge venue, String logon) {
         if (venue.getVenueSession().isCompletedExceptionally()) {
             // The detail names nodes, which an unauthenticated client should not learn.
-            logOut((venue.getVenueSession().exceptionNow() instanceof MulberryException failure
-                            ? failure.getReason()
-                            : Reason.UNAVAILABLE)
-                    .name());
+            logOut(getFailureReason(venue.getVenueSession()).name());
             return;
         }
         FixConnection previous = context.connections().put(id, this);
@@ -211,7 +169,20 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         }
     }
 
-    private void receiveMessage(String text) {
+    /** A cancel needs no lookup, whose answer could arrive behind a replay. */
+    private CompletableFuture<?> lookUpInstrument(String text) {
+        String symbol = InboundMessage.readField(text, Symbol.FIELD);
+        return symbol.isEmpty() || InboundMessage.readField(text, MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)
+                ? venueSession
+                : venueSession.thenCompose(venue -> venue.findInstrument(symbol));
+    }
+
+    private void receiveMessage(String text, CompletableFuture<?> lookup) {
+        if (lookup.isCompletedExceptionally() && getFailureReason(lookup) != Reason.UNKNOWN_INSTRUMENT) {
+            // The message's sequence number stays unused, so the client resends it. A refusal could drop a mass cancel.
+            logOut(VenueBridge.UNAVAILABLE_TEXT);
+            return;
+        }
         Objects.requireNonNull(session).receiveMessage(text).forEach(Objects.requireNonNull(bridge)::onMessage);
     }
 
@@ -255,8 +226,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         return logout.toString();
     }
 
-    private static String readField(String message, int tag) {
-        return Objects.requireNonNullElse(MessageUtils.getStringField(message, tag), "");
+    private static Reason getFailureReason(CompletableFuture<?> failed) {
+        return failed.exceptionNow() instanceof MulberryException failure ? failure.getReason() : Reason.UNAVAILABLE;
     }
 
     /** Slows the venue's reports to the pace of the client, and a replay also to that of the database. */

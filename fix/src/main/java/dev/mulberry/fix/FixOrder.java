@@ -57,7 +57,8 @@ record FixOrder(
     }
 
     FixOrder withTermsEvent(EventId eventId) {
-        return new FixOrder(id, liveRequestId, clOrdId, terms, state, filledQuantity, filledValue, eventId);
+        return new FixOrder(
+                id, liveRequestId, clOrdId, terms, getAcceptedState(), filledQuantity, filledValue, eventId);
     }
 
     /** Adds a fill, or removes one if {@code quantity} is negative. */
@@ -68,7 +69,7 @@ record FixOrder(
                 liveRequestId,
                 clOrdId,
                 terms,
-                state == State.PENDING_NEW ? State.ACCEPTED : state,
+                getAcceptedState(),
                 filledQuantity + quantity,
                 filledValue.add(value),
                 termsEventId);
@@ -84,5 +85,9 @@ record FixOrder(
                 filledQuantity,
                 filledValue,
                 termsEventId);
+    }
+
+    private State getAcceptedState() {
+        return state == State.PENDING_NEW ? State.ACCEPTED : state;
     }
 }

@@ -9,10 +9,12 @@ import dev.mulberry.protocol.TimeInForce;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.field.CashOrderQty;
 import quickfix.field.DiscretionInst;
 import quickfix.field.DiscretionOffsetValue;
@@ -35,14 +37,22 @@ import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.PriceType;
+import quickfix.field.QtyType;
 import quickfix.field.SendingTime;
+import quickfix.field.Spread;
 import quickfix.field.StopPx;
 import quickfix.field.Symbol;
 import quickfix.field.SymbolSfx;
 import quickfix.field.TargetStrategy;
+import quickfix.field.Yield;
 
 /** A client's application message, which has passed the FIX 4.4 dictionary, read in the venue's terms. */
 record InboundMessage(Message message, InstrumentDirectory directory) {
+    /** Returns the value of {@code tag} in an unparsed message, or the empty string. */
+    static String readField(String text, int tag) {
+        return Objects.requireNonNullElse(MessageUtils.getStringField(text, tag), "");
+    }
+
     String getType() {
         return message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
     }
@@ -70,6 +80,7 @@ record InboundMessage(Message message, InstrumentDirectory directory) {
         requireFresh();
         requireValue(OrdType.FIELD, "OrdType must be 2 (limit)", "2");
         requireValue(PriceType.FIELD, "PriceType must be 1 (percent of par) or 2 (per unit)", "", "1", "2");
+        requireValue(QtyType.FIELD, "QtyType must be 0 (units)", "", "0");
         // Ignoring one of these would execute something other than what the client asked for.
         for (int tag : List.of(
                 ExecInst.FIELD,
@@ -87,7 +98,9 @@ record InboundMessage(Message message, InstrumentDirectory directory) {
                 OrderQty2.FIELD,
                 NoStipulations.FIELD,
                 TargetStrategy.FIELD,
-                MaxShow.FIELD)) {
+                MaxShow.FIELD,
+                Yield.FIELD,
+                Spread.FIELD)) {
             requireValue(tag, "tag " + tag + " is not supported", "");
         }
         long quantity = parseQuantity(OrderQty.FIELD, "OrderQty");

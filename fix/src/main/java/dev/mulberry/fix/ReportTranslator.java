@@ -65,9 +65,7 @@ final class ReportTranslator {
     void onReport(Report report) {
         FixOrder order = findOrder(
                         report, report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
-                .map(found -> TERMS_REPORT_TYPES.contains(report.type())
-                        ? orders.saveOrder(found.withTermsEvent(report.eventId()))
-                        : found)
+                .map(found -> TERMS_REPORT_TYPES.contains(report.type()) ? acceptTerms(found, report) : found)
                 .orElse(null);
         if (order == null) {
             return;
@@ -76,14 +74,31 @@ final class ReportTranslator {
         FixRequest request = orders.findRequest(report.requestId())
                 .filter(found -> found.kind() != Kind.MASS_CANCEL)
                 .orElse(null);
-        if (request != null && report.type() != ReportType.CANCEL_PENDING) {
-            orders.closeRequest(request.id());
+        if (request == null || report.type() == ReportType.CANCEL_PENDING) {
+            translateReport(report, order, request);
+            return;
         }
+        orders.closeRequest(request.id());
+        translateReport(report, order, request);
+        venue.takeWithdrawnAmend(request.id()).ifPresent(amend -> rejectRequest(amend, Reason.TARGET_CLOSED, ""));
+    }
+
+    /** Acknowledges a new order, even if its cancel or replace is already pending. */
+    private FixOrder acceptTerms(FixOrder order, Report report) {
+        FixOrder accepted = orders.saveOrder(order.withTermsEvent(report.eventId()));
+        if (report.requestId() == order.id()
+                && order.termsEventId() == null
+                && order.filledQuantity() == 0
+                && order.canFill()) {
+            output.accept(Answers.describeOrder(accepted, ExecType.NEW));
+        }
+        return accepted;
+    }
+
+    private void translateReport(Report report, FixOrder order, @Nullable FixRequest request) {
         switch (report.type()) {
             case POSTED, QUEUED, RESTING -> {
-                if (order.state() == State.PENDING_NEW) {
-                    output.accept(changeState(order, State.ACCEPTED, ExecType.NEW));
-                }
+                // Answered by acceptTerms.
             }
             case EXPIRED -> {
                 // The gateway may already have cancelled an order that rested at a lost site.
@@ -126,6 +141,8 @@ final class ReportTranslator {
         boolean mayHaveRun = reason == Reason.OUTCOME_UNKNOWN || venue.wasResent(requestId);
         if (mayHaveRun && request.createsOrder()) {
             venue.withdrawOrder(request);
+        } else if (mayHaveRun && request.kind() == Kind.AMEND) {
+            venue.withdrawAmend(request);
         } else {
             orders.closeRequest(requestId);
             rejectRequest(request, mayHaveRun ? Reason.OUTCOME_UNKNOWN : reason, detail);

@@ -27,6 +27,7 @@ import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.BeginSeqNo;
 import quickfix.field.EndSeqNo;
+import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.Text;
 
@@ -80,6 +81,10 @@ final class SessionLayer extends ApplicationAdapter implements Log {
         try {
             Message message = MessageUtils.parse(session, text);
             int expectedSequence = session.getExpectedTargetNum();
+            if (!session.isLoggedOn() && message.isSetField(HeartBtInt.FIELD)) {
+                // QuickFIX/J leaves this to its own acceptor. Without an interval it runs no heartbeat and no timeout.
+                session.setHeartBeatInterval(message.getInt(HeartBtInt.FIELD));
+            }
             if (countRequestedMessages(message) > MAX_RESEND_COUNT) {
                 logOut(Reason.OVERLOADED + ": a ResendRequest may cover at most " + MAX_RESEND_COUNT + " messages");
             } else if (outOfSequenceCount >= MAX_OUT_OF_SEQUENCE_COUNT) {

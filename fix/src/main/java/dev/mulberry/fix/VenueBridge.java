@@ -22,6 +22,8 @@ import quickfix.Message;
  * thread, and only queue steps.
  */
 final class VenueBridge implements SessionListener {
+    static final String UNAVAILABLE_TEXT = Reason.UNAVAILABLE + ": the venue does not answer; log on again to continue";
+
     /** What exists only once the client is authenticated. */
     private record Translators(SessionStore store, RequestTranslator requests, ReportTranslator reports) {}
 
@@ -126,7 +128,7 @@ final class VenueBridge implements SessionListener {
     private void translateFill(Report fill) {
         Instrument instrument = context.client().getInstrumentDirectory().findById(fill.instrumentId());
         if (instrument == null) {
-            logoutAction.accept(Reason.UNAVAILABLE + ": the venue does not answer; log on again to continue");
+            logoutAction.accept(UNAVAILABLE_TEXT);
         } else if (getStore().recordReport(fill)
                 && (!getStore().precedesFirstLogon(fill)
                         || getStore().getOrders().findRequest(fill.requestId()).isPresent())) {

@@ -9,9 +9,12 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +30,7 @@ final class VenueRequests {
     private final OrderStore orders;
     private final GroupCommit commit;
     private final Set<Long> resentRequestIds = new HashSet<>();
+    private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
     private long lastRequestId;
 
     VenueRequests(Session venue, OrderStore orders, GroupCommit commit) {
@@ -116,6 +120,24 @@ final class VenueRequests {
     void withdrawOrder(FixRequest request) {
         orders.closeRequest(request.id());
         orders.findOrder(request.orderId()).ifPresent(this::cancelOrder);
+    }
+
+    /**
+     * Settles an amend whose outcome is unknown, by cancelling its posting. Rejecting it would tell the dealer that the old
+     * terms stand. It stays open meanwhile, so that a restart settles it again.
+     */
+    void withdrawAmend(FixRequest amend) {
+        orders.findOrder(amend.orderId())
+                .ifPresent(order -> withdrawnAmendIdsByCancelId.put(
+                        sendRequest(Kind.CANCEL, "", order, order.terms()), amend.id()));
+    }
+
+    /** Closes and returns the amend that the final cancel {@code cancelId} withdrew, unless the venue has answered it. */
+    Optional<FixRequest> takeWithdrawnAmend(long cancelId) {
+        Optional<FixRequest> amend = Optional.ofNullable(withdrawnAmendIdsByCancelId.remove(cancelId))
+                .flatMap(orders::findOpenRequest);
+        amend.ifPresent(request -> orders.closeRequest(request.id()));
+        return amend;
     }
 
     /** A mass cancel is closed once it is accepted, but its site may have been lost before the others imported it. */

@@ -115,6 +115,22 @@ class FixGatewayTest {
     }
 
     @Test
+    void anOrderThatIsReplacedBeforeItsAnswerIsStillAcknowledged() throws Exception {
+        trader.sendMessage("H", "11=lookup|54=1|" + bond);
+        trader.expectMessage("150=I");
+        applyFault("pause", "b1");
+        trader.sendRequest("D", "11=rest|54=1|40=2|44=90|38=10|" + bond);
+        trader.sendRequest("G", "11=raise|41=rest|54=1|40=2|44=91|38=10|" + bond);
+        trader.sendMessage("H", "11=rest|54=1|" + bond);
+        trader.expectMessage("150=I");
+
+        applyFault("resume", "b1");
+
+        trader.expectMessage("150=0|11=rest|39=E");
+        trader.expectMessage("150=5|11=raise|39=0");
+    }
+
+    @Test
     void aMassCancelAlsoStopsAReplacementInProgress() throws Exception {
         trader.sendRequest("D", "11=rest|54=1|40=2|44=90|38=10|" + bond);
         trader.expectMessage("150=0");
@@ -138,6 +154,11 @@ class FixGatewayTest {
         "54=1|40=2|44=1|38=5|210=1,tag 210",
         "43=Y|122=20200101-00:00:00|54=1|40=2|44=100|38=5,stale",
         "54=1|40=2|44=1|38=5|847=1,tag 847",
+        "54=1|40=2|44=1|38=5|236=4.2,tag 236",
+        "54=1|40=2|44=1|38=5|218=35,tag 218",
+        "54=1|40=2|44=1|38=5|854=1,QtyType",
+        "54=1|40=2|44=1|38=5|59=1,TimeInForce",
+        "54=1|40=2|44=1|38=5|110=6,MinQty",
         "54=5|40=2|44=1|38=5,Side",
         "54=1|40=2|38=5,INVALID_PRICE",
         "54=1|40=2|44=0.000000001|38=5,8 decimals",
@@ -181,14 +202,19 @@ class FixGatewayTest {
     }
 
     @Test
-    void aReplaceThatAnotherSiteNeverRanIsRejectedInsteadOfResent() throws Exception {
+    void aReplaceWithAnUnknownOutcomeIsSettledByCancellingThePosting() throws Exception {
         applyFault("pause", "a1");
         sendUnansweredReplace();
 
         moveDealerToSite(1);
 
-        assertThat(dealer.expectMessage("35=9|11=reprice|39=0")).contains("OUTCOME_UNKNOWN");
+        dealer.expectMessage("35=8|150=6|11=offer");
         applyFault("resume", "a1");
+        String answers = "";
+        while (!answers.contains("|150=4|") || !answers.contains("|11=reprice|")) {
+            answers += dealer.receiveMessage();
+        }
+        assertThat(answers.contains("|35=9|")).as(answers).isNotEqualTo(answers.contains("|150=5|"));
         venue.crashAndRestartGateway(0, 0);
     }
 
@@ -212,6 +238,41 @@ class FixGatewayTest {
                 new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "925=new|" + PASSWORD_FIELD)) {
             assertThat(second.expectMessage("35=5")).contains("NewPassword is not supported");
         }
+    }
+
+    @Test
+    void aSecondLogonEndsTheFirstConnection() throws Exception {
+        try (FixClient second =
+                new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD)) {
+            second.expectMessage("35=A");
+            assertThat(dealer.expectMessage("35=5")).contains("another connection");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "G,41=offer|54=1,cannot change",
+        "G,41=offer|54=2|110=5,cannot change",
+        "G,41=missing|54=2,UNKNOWN_TARGET",
+        "D,54=2|59=3,TimeInForce must be 0"
+    })
+    void aDealersUnsupportedRequestIsRejectedWithItsCause(String type, String fields, String expectedCause)
+            throws Exception {
+        dealer.sendRequest(type, fields + "|11=bad|40=2|44=99|38=3000|" + bond);
+
+        assertThat(getField(dealer.expectMessage("11=bad"), 58)).contains(expectedCause);
+    }
+
+    @Test
+    void anotherSessionsUseOfARequestIdOnAnotherInstrumentLeavesTheOrderUnchanged() throws Exception {
+        dealer.sendMessage("H", "11=offer|54=2|" + bond);
+        long postingId = Long.parseLong(getField(dealer.expectMessage("150=I"), 37));
+        String otherBond = venue.addInstrument();
+
+        venue.amendPosting(dealerAccount, otherBond, postingId - 1, postingId);
+
+        dealer.sendRequest("D", "11=other|54=2|40=2|44=99|38=5|" + otherBond);
+        dealer.expectMessage("11=other|150=0");
     }
 
     @Test

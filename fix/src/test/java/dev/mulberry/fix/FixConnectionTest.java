@@ -1,0 +1,116 @@
+package dev.mulberry.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The limits of a connection that need no venue, on a gateway with cancel-on-disconnect. */
+class FixConnectionTest {
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final Queue<Runnable> commitTasks = new ArrayDeque<>();
+
+    private Store store;
+    private GroupCommit commit;
+
+    @BeforeEach
+    void connect(@TempDir Path directory) throws IOException {
+        channel.freezeTime();
+        store = new Store(directory);
+        commit = new GroupCommit(store, commitTasks::add);
+        FixSettings settings = new FixSettings(null, null, null, directory, null, List.of(), Duration.ofSeconds(1));
+        channel.pipeline()
+                .addLast(new FixConnection(
+                        new GatewayContext(settings, null, store, commit, new HashMap<>(), new HashMap<>()), channel));
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "35=D|56=MULBERRY|108=30,expected a Logon",
+        "35=A|56=OTHER|108=30,TargetCompID MULBERRY",
+        "35=A|56=MULBERRY|108=30|553=other,Username",
+        "35=A|56=MULBERRY|108=0,HeartBtInt of 1 to 60",
+        "35=A|56=MULBERRY|108=61,HeartBtInt of 1 to 60",
+        "35=A|56=MULBERRY|108=-0,HeartBtInt must be",
+        "35=A|56=MULBERRY|108=99999999999,HeartBtInt must be"
+    })
+    void refusesAnInvalidLogonWithItsCause(String fields, String expectedCause) {
+        channel.writeInbound(("8=FIX.4.4|9=0|" + fields + "|49=account|10=000|").replace('|', '\u0001'));
+        commitSteps();
+
+        assertThat(channel.<ByteBuf>readOutbound().toString(ISO_8859_1)).contains("35=5", "34=1", expectedCause);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void closesAConnectionThatNeverLogsOn() {
+        for (int second = 0; second < 15; second++) {
+            assertThat(channel.isOpen()).isTrue();
+            channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            channel.runScheduledPendingTasks();
+            commitSteps();
+        }
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void closesAConnectionAfterATlsFailure() {
+        channel.pipeline().fireExceptionCaught(new SSLException("not a TLS record"));
+        commitSteps();
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void unreadOutputBlocksReportsAndFinallyClosesTheConnection() {
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+        ConnectionOutput output = new ConnectionOutput(channel, store, commit);
+        String message = "x".repeat(8 << 20);
+
+        for (int count = 0; count < 10; count++) {
+            assertThat(channel.isOpen()).isTrue();
+            commit.runStep(() -> output.addMessage(message));
+            commitSteps();
+            assertThat(output.isBlocked()).isTrue();
+        }
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** Waits for the redo log's thread, so that it never uses the channel at the same time as the test. */
+    private void commitSteps() {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        commit.runStep(() -> commit.deferOutput(() -> durable.complete(true)));
+        commitTasks.remove().run();
+        durable.join();
+        channel.runPendingTasks();
+    }
+}
