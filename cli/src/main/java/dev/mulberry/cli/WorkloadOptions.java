@@ -38,6 +38,12 @@ final class WorkloadOptions {
                     "Accounts of the workload, each on its own connection; a trace names its own. Default: ${DEFAULT-VALUE}.")
     private int connectionCount = Population.DEFAULT_ACCOUNT_COUNT;
 
+    @Option(
+            names = "--dealers",
+            paramLabel = "N",
+            description = "How many of the accounts are dealers. Default: 400 in 9,400.")
+    private @Nullable Integer dealerCount;
+
     @Option(names = "--instruments", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int instrumentCount = Population.DEFAULT_INSTRUMENT_COUNT;
 
@@ -53,6 +59,9 @@ final class WorkloadOptions {
 
     Workload buildWorkload(int siteCount) {
         Population population = Population.create(siteCount, connectionCount, instrumentCount);
+        if (dealerCount != null) {
+            population = population.withDealerCount(dealerCount);
+        }
         return new Workload(
                 kind,
                 ordersPerSecond,

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -33,13 +34,14 @@ import org.jspecify.annotations.Nullable;
 /** Opens one session per account and site, spreads the sessions over event loops, and drives the phases of a run. */
 public final class LoadGenerator implements AutoCloseable {
     private static final int CONCURRENT_LOGONS_PER_LOOP = 32;
+    private static final int MAX_FEW_ACCOUNT_COUNT = 12;
     private static final int SPARE_DESCRIPTOR_COUNT = 128;
     private static final int SET_UP_BATCH_SIZE = 2_048;
     private static final ProgressWait SET_UP_WAIT = new ProgressWait(Duration.ofMillis(1), Duration.ofSeconds(60));
     private static final ProgressWait SILENCE_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofMillis(500));
 
-    /** The trader's fill, the dealer's fill and a confirmation, with a margin for orders that sweep postings. */
-    private static final double RESPONSES_PER_ORDER = 3.3;
+    /** Includes a margin for orders that sweep postings. */
+    private static final double FILLS_PER_ORDER = 1.2;
 
     private static final double RESPONSES_PER_OTHER_REQUEST = 1.2;
 
@@ -88,11 +90,17 @@ public final class LoadGenerator implements AutoCloseable {
         List<List<@Nullable LeaderRoute>> routesBySite = IntStream.range(0, siteCount)
                 .mapToObj(site -> findRoutes(site, accounts.getFirst(), directToLeaders))
                 .toList();
-        boolean useStandby = hasFreeDescriptors(2L
-                * keys.stream()
-                        .map(key -> routesBySite.get(Connection.getSite(key)).size())
-                        .sum());
-        int logonWindow = CONCURRENT_LOGONS_PER_LOOP * loops.size();
+        // Nodes assign connections to their loops in turn, so a few are spread evenly only in order and without
+        // standbys.
+        boolean hasFewAccounts = keys.cardinality() <= MAX_FEW_ACCOUNT_COUNT;
+        boolean useStandby = !hasFewAccounts
+                && hasFreeDescriptors(2L
+                        * keys.stream()
+                                .map(key -> routesBySite
+                                        .get(Connection.getSite(key))
+                                        .size())
+                                .sum());
+        int logonWindow = hasFewAccounts ? 1 : CONCURRENT_LOGONS_PER_LOOP * loops.size();
         List<CompletableFuture<Connection>> logons = new ArrayList<>();
         long[] requestCountsByLoop = new long[loops.size()];
         for (int key : keys.stream().toArray()) {
@@ -227,25 +235,39 @@ public final class LoadGenerator implements AutoCloseable {
             connection.loop().addSession(connection.key(), connection.session(), connection.route());
             loopsByKey.put(connection.key(), connection.loop());
         }
-        double responseCount = 0;
+        double[] responseCountsByKey =
+                new double[connections.stream().mapToInt(Connection::key).max().orElse(0) + 1];
+        // A fill is followed by a confirmation if there is a second site.
+        double responsesPerOrder =
+                FILLS_PER_ORDER * Math.min(2, cluster.topology().getSiteCount());
+        double makerResponsesPerPost =
+                responsesPerOrder * countRequests(Action.ORDER) / Math.max(1, countRequests(Action.POST));
         for (int index = 0; index < requests.getCount(); index++) {
-            LoadLoop loop = loopsByKey.get(Connection.getKey(requests, index));
+            int key = Connection.getKey(requests, index);
+            LoadLoop loop = loopsByKey.get(key);
             if (loop != null) {
                 loop.addRequest(index);
-                responseCount +=
-                        requests.getAction(index) == Action.ORDER ? RESPONSES_PER_ORDER : RESPONSES_PER_OTHER_REQUEST;
+                responseCountsByKey[key] += switch (requests.getAction(index)) {
+                    case ORDER -> responsesPerOrder;
+                    case POST -> RESPONSES_PER_OTHER_REQUEST + makerResponsesPerPost;
+                    case AMEND, CANCEL -> RESPONSES_PER_OTHER_REQUEST;
+                };
             }
         }
-        long capacityPerLoop = (long) (responseCount / loops.size());
-        loops.parallelStream().forEach(loop -> loop.getResponseLog().ensureCapacity(capacityPerLoop));
-        // Dealers get about half of all responses, however few loops serve them.
-        List<LoadLoop> dealerLoops = connections.stream()
-                .filter(connection -> connection.session().getLogon().role() == AccountRole.DEALER)
-                .map(Connection::loop)
-                .distinct()
-                .toList();
-        for (LoadLoop loop : dealerLoops) {
-            loop.getResponseLog().ensureCapacity((long) (responseCount / 2 / dealerLoops.size()));
-        }
+        // A loop that outgrew its memory would stop for the page faults: 10 ms per huge page on a virtual machine.
+        loopsByKey.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        loopsByKey::get, Collectors.summingDouble(key -> responseCountsByKey[key])))
+                .entrySet()
+                .parallelStream()
+                .forEach(entry -> entry.getKey()
+                        .getResponseLog()
+                        .ensureCapacity(entry.getValue().longValue()));
+    }
+
+    private long countRequests(Action action) {
+        return IntStream.range(0, requests.getCount())
+                .filter(index -> requests.getAction(index) == action)
+                .count();
     }
 }

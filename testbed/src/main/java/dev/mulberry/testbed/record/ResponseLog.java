@@ -26,7 +26,7 @@ public final class ResponseLog implements AutoCloseable {
     private static final int FLAGS = 8;
     private static final int NUMBERS = 9;
     private static final int NUMBER_COUNT = 10;
-    private static final int TYPICAL_WORD_COUNT = 9;
+    private static final int TYPICAL_WORD_COUNT = 10;
     private static final int MAX_WORD_COUNT = Math.ceilDiv(NUMBERS + NUMBER_COUNT * Long.BYTES, Integer.BYTES);
 
     /** A length code is a byte count, except that the largest stands for eight bytes. */

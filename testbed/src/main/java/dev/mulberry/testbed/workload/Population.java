@@ -24,7 +24,7 @@ public record Population(
         if (dealerCount < siteCount || traderCount < siteCount) {
             throw new IllegalArgumentException(
                     "each site needs a dealer and a trader: the connection count must be at least " + 2 * siteCount
-                            + ", got " + (dealerCount + traderCount));
+                            + ", got " + (dealerCount + traderCount) + " with " + dealerCount + " dealer(s)");
         }
         if (instrumentCount < 1) {
             throw new IllegalArgumentException("the instrument count must be positive, got " + instrumentCount);
@@ -48,6 +48,11 @@ public record Population(
 
     public Population withOpeningPostingCount(int count) {
         return new Population(siteCount, dealerCount, traderCount, instrumentCount, count);
+    }
+
+    /** Changes the number of dealers and keeps the number of accounts. */
+    public Population withDealerCount(int count) {
+        return new Population(siteCount, count, getAccountCount() - count, instrumentCount, openingPostingCount);
     }
 
     public int getAccountCount() {
