@@ -161,6 +161,4 @@ seeds on cbb1c20, 8 of 30,000 on acbafa8 and 1 of 30,000 on 3963134.
   on the hot shard, and were answered after 8 to 11 s. No cancel was refused or lost. CPU starvation is the likely cause, since the
   same rate passes on separate machines, but it is unconfirmed.
 - **Seed 20022.** A DAY order that rests while the `static` policy is selected appears not to resume gathering after the policy changes.
-- **Seed 17520 on acbafa8.** With retention, a replacement stalled on `archive_missing`, although the simulator copies every node's
-  archive to such a leader. Later changes shifted that seed's schedule, but nothing fixed it.
 - The audit's seed 60 left nothing unsold in two more runs, but its faults have changed, so the earlier failure stays unexplained.

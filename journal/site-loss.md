@@ -33,6 +33,12 @@ replacement now learns of the retirement from heartbeats.
 A replacement replays every log from its first event, so it waited forever once one was archived, and the simulator never combined
 the two. The manual procedure needed retention turned off and a rolling restart. Senders now read the archive.
 
+Seed 17520 on acbafa8 still stalled on `archive_missing` after all archives were merged. The manual said to keep the larger of two
+files with one name, and the simulator did. But replicas seal blocks at different events, and a power loss leaves a torn tail behind
+a segment's end, so the larger file can hold fewer events. A node could also overwrite its own archived file with a shorter one after
+a rebuild. Archived names now include the last index, and the reader accepts numbered copies. With only that change, the seed passes
+on acbafa8.
+
 Starting from a survivor's snapshot would need no archive, and would be far quicker on a long history. It is not built: the state is
 specific to its site, and a survivor does not know which request ids the lost site had used, so an old retry could run twice.
 

@@ -10,6 +10,7 @@ import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -230,12 +231,14 @@ public final class SimulatedNode {
                 .collect(Collectors.toMap(entry -> "node." + entry.getKey(), Map.Entry::getValue));
     }
 
-    /** Keeps the larger of two files with one name. */
+    /** Keeps both of two different files with one name, as {@code cp --backup=numbered} does. */
     private static void copyArchive(MemoryFileSystem source, MemoryFileSystem target) {
         for (String path : source.listPaths("archive/")) {
             byte[] contents = source.getContents(path);
-            if (!target.exists(path) || target.getContents(path).length < contents.length) {
+            if (!target.exists(path)) {
                 target.setContents(path, contents);
+            } else if (!Arrays.equals(target.getContents(path), contents)) {
+                target.setContents(path + ".~" + Integer.toUnsignedString(Arrays.hashCode(contents)) + "~", contents);
             }
         }
     }

@@ -13,22 +13,31 @@ import org.jspecify.annotations.Nullable;
  * @param timestampBound no event of an earlier segment has a greater timestamp
  */
 record Segment(LogPosition previous, long timestampBound) {
-    private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})\\.events");
+    /** Has one capturing group for each number. */
+    static final String BASE_NAME_REGEX = "([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})";
+
+    private static final Pattern FILE_NAME = Pattern.compile(BASE_NAME_REGEX + "\\.events");
 
     /** Returns null if {@code fileName} is not a segment's. */
     static @Nullable Segment parseFileName(String fileName) {
         Matcher matcher = FILE_NAME.matcher(fileName);
-        if (!matcher.matches()) {
-            return null;
-        }
+        return matcher.matches() ? parseBaseName(matcher) : null;
+    }
+
+    /** Takes a match of a pattern that starts with {@link #BASE_NAME_REGEX}. */
+    static Segment parseBaseName(Matcher matcher) {
         LogPosition previous = new LogPosition(
                 HexFormat.fromHexDigitsToLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
         return new Segment(previous, HexFormat.fromHexDigitsToLong(matcher.group(3)));
     }
 
-    String formatPath(String directory) {
+    String formatBaseName() {
         HexFormat hex = HexFormat.of();
-        return directory + "/" + hex.toHexDigits(previous.index()) + "-" + hex.toHexDigits(previous.runningHash()) + "-"
-                + hex.toHexDigits(timestampBound) + ".events";
+        return hex.toHexDigits(previous.index()) + "-" + hex.toHexDigits(previous.runningHash()) + "-"
+                + hex.toHexDigits(timestampBound);
+    }
+
+    String formatPath(String directory) {
+        return directory + "/" + formatBaseName() + ".events";
     }
 }

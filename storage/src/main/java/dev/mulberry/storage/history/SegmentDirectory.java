@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The segment files of one origin log, oldest first. Each change to the set is durable when its method returns. */
 final class SegmentDirectory {
@@ -21,9 +23,13 @@ final class SegmentDirectory {
 
     SegmentDirectory(FileSystem fileSystem, int shardId, int origin) throws IOException {
         this.fileSystem = fileSystem;
-        logName = shardId + "-" + origin;
-        directory = "history/" + logName;
-        segments = listSegments(directory);
+        logName = formatLogName(shardId, origin);
+        directory = ShardHistory.formatDirectory(shardId, origin);
+        segments = parseFileNames(directory, Segment::parseFileName);
+    }
+
+    static String formatLogName(int shardId, int origin) {
+        return shardId + "-" + origin;
     }
 
     List<Segment> getSegments() {
@@ -35,12 +41,13 @@ final class SegmentDirectory {
     }
 
     /** Lists the archive anew, because the operator removes and restores its files. Those of two replicas may overlap. */
-    List<Segment> listArchivedSegments() throws IOException {
-        return listSegments(getArchiveDirectory());
+    List<ArchivedSegment> listArchivedSegments() throws IOException {
+        return parseFileNames(getArchiveDirectory(), ArchivedSegment::parseFileName);
     }
 
-    BlockCursor openArchivedCursor(Segment segment) throws IOException {
-        return new BlockCursor(fileSystem.open(segment.formatPath(getArchiveDirectory()), OpenMode.READ), segment);
+    BlockCursor openArchivedCursor(ArchivedSegment archived) throws IOException {
+        String path = getArchiveDirectory() + "/" + archived.fileName();
+        return new BlockCursor(fileSystem.open(path, OpenMode.READ), archived.segment());
     }
 
     StorageFile openLastSegment() throws IOException {
@@ -72,9 +79,11 @@ final class SegmentDirectory {
         }
     }
 
-    void archiveFirstSegment() throws IOException {
+    void archiveFirstSegment(long lastIndex) throws IOException {
         Segment segment = segments.removeFirst();
-        fileSystem.move(segment.formatPath(directory), segment.formatPath(getArchiveDirectory()));
+        fileSystem.move(
+                segment.formatPath(directory),
+                getArchiveDirectory() + "/" + ArchivedSegment.formatFileName(segment, lastIndex));
     }
 
     /** Sets a segment aside instead of deleting it, in case no peer has an intact copy of its events. */
@@ -102,9 +111,9 @@ final class SegmentDirectory {
         fileSystem.delete(directory + DAMAGE_MARKER);
     }
 
-    private List<Segment> listSegments(String path) throws IOException {
+    private <T> List<T> parseFileNames(String path, Function<String, @Nullable T> parser) throws IOException {
         return fileSystem.listFiles(path).stream()
-                .map(Segment::parseFileName)
+                .map(parser)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(ArrayList::new));
     }

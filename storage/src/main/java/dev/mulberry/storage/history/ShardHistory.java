@@ -52,6 +52,11 @@ public final class ShardHistory {
         }
     }
 
+    /** Returns the directory of one origin log's files. */
+    public static String formatDirectory(int shardId, int origin) {
+        return "history/" + SegmentDirectory.formatLogName(shardId, origin);
+    }
+
     public OriginLog getLog(int origin) {
         return logs[origin];
     }

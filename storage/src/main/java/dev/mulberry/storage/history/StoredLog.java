@@ -14,8 +14,8 @@ final class StoredLog {
     /** Bounds the time for which one read delays the tasks behind it. */
     private static final int MAX_DECODED_BLOCKS_PER_READ = 16;
 
-    /** An archive may be merged from those of all replicas at all sites, whose segments start at different events. */
-    private static final int MAX_OVERLAPPING_SEGMENT_COUNT = 15;
+    /** Limits the search among archived files whose names lack the last index. Each of 48 nodes may contribute a copy. */
+    private static final int MAX_OVERLAPPING_SEGMENT_COUNT = 48;
 
     private record DecodedBlock(BlockHeader header, EventBatch events) {}
 
@@ -69,7 +69,7 @@ final class StoredLog {
     void restartAt(LogPosition position) throws IOException {
         syncBlocks();
         while (!segments.isEmpty()) {
-            directory.archiveFirstSegment();
+            directory.archiveFirstSegment(getLastIndex(0));
         }
         directory.startSegment(new Segment(position, Long.MIN_VALUE));
         unsyncedFile = directory.openLastSegment();
@@ -81,7 +81,7 @@ final class StoredLog {
         while (segments.size() > 1
                 && segments.get(1).previous().index() <= maxIndex
                 && segments.get(1).timestampBound() <= maxTimestamp) {
-            directory.archiveFirstSegment();
+            directory.archiveFirstSegment(getLastIndex(0));
         }
         return getStartPosition();
     }
@@ -97,12 +97,9 @@ final class StoredLog {
             segmentIndex++;
         }
         Segment segment = segments.get(segmentIndex);
-        LogPosition end = segmentIndex + 1 < segments.size()
-                ? segments.get(segmentIndex + 1).previous()
-                : lastPosition;
         page.skipThrough(segment.previous().index());
         try (BlockCursor cursor = directory.openCursor(segment)) {
-            scanBlocks(cursor, end.index(), page);
+            scanBlocks(cursor, getLastIndex(segmentIndex), page);
         } catch (CorruptDataException e) {
             page.setStatus(HistoryPage.Status.UNAVAILABLE);
             directory.createDamageMarker();
@@ -112,11 +109,11 @@ final class StoredLog {
     /** Advances {@code page} through part of an archived segment, or marks it expired if none has its next event. */
     void fillPageFromArchive(HistoryPage page) throws IOException {
         long fromIndex = page.getNextIndex();
-        List<Segment> candidates = directory.listArchivedSegments().reversed().stream()
-                .filter(segment -> segment.previous().index() < fromIndex)
+        List<ArchivedSegment> candidates = directory.listArchivedSegments().reversed().stream()
+                .filter(segment -> segment.mayContain(fromIndex))
                 .limit(MAX_OVERLAPPING_SEGMENT_COUNT)
                 .toList();
-        for (Segment segment : candidates) {
+        for (ArchivedSegment segment : candidates) {
             try (BlockCursor cursor = directory.openArchivedCursor(segment)) {
                 scanBlocks(cursor, Long.MAX_VALUE, page);
             } catch (IOException _) {
@@ -127,6 +124,13 @@ final class StoredLog {
             }
         }
         page.setStatus(HistoryPage.Status.EXPIRED);
+    }
+
+    private long getLastIndex(int segmentIndex) {
+        return (segmentIndex + 1 < segments.size()
+                        ? segments.get(segmentIndex + 1).previous()
+                        : lastPosition)
+                .index();
     }
 
     private static boolean canSkipTo(Segment segment, HistoryPage page) {

@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OriginLogTest {
     private final MemoryFileSystem disk = new MemoryFileSystem();
@@ -102,6 +104,34 @@ class OriginLogTest {
     }
 
     @Test
+    void archivingASegmentWithTheSameStartAndFewerEventsKeepsBoth() throws IOException {
+        run.appendThrough(50);
+        run.log.skipTo(getPosition(1000));
+        run.executor.runPendingTasks();
+        ShardHistory.delete(disk, 0, 1);
+        run = new HistoryFixture(disk, 0);
+
+        run.appendThrough(20);
+        run.log.skipTo(getPosition(1000));
+
+        assertThat(readArchivedPage(21).getEventCount()).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"$, .~1~", "-[0-9a-f]+\\.events, .events"})
+    void damagedArchiveFileIsReadFromANumberedBackupOrAFileWithoutLastIndex(String nameRegex, String replacement) {
+        run.appendThrough(50);
+        run.log.skipTo(getPosition(1000));
+        run.executor.runPendingTasks();
+        String path = disk.listPaths("archive/").getFirst();
+
+        disk.setContents(path.replaceFirst(nameRegex, replacement), disk.getContents(path));
+        disk.flipBit(path, 0);
+
+        assertThat(readArchivedPage(1).getEventCount()).isEqualTo(50);
+    }
+
+    @Test
     void logContinuesAfterEventsThatPeersNoLongerRetain() throws IOException {
         run.appendThrough(100);
         run.log.skipTo(getPosition(1000));
@@ -137,6 +167,11 @@ class OriginLogTest {
                 .count();
 
         assertThat(matchCount).isBetween(1400L, 1900L);
+    }
+
+    private HistoryPage readArchivedPage(long fromIndex) {
+        return run.awaitResult(
+                callback -> run.log.readArchived(HistoryQuery.ofRange(fromIndex, EVENT_COUNT, 1 << 20), callback));
     }
 
     private OptionalLong readRunningHash(long index) {
