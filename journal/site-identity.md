@@ -18,3 +18,5 @@ A node that meets a newer incarnation does not exit. That was the first plan, bu
 Sites of release 0.1.0 keep the identity (0, 0). At first they kept the old hello too, to allow a rolling upgrade, but old followers cannot apply a new leader's entries. The old hello now serves only between sites. A replacement that 0.1.0 created shares that identity with its predecessor, whose disks that release required to be erased.
 
 **Fault model.** Late messages reach the replacement again. One site loss in six starts the replacement before the retirement, and half of the replacements run a random subset of their nodes on retired disks for a while. `SiteIdentityScenarioTest` has the scripted cases.
+
+**A damaged record** used to stop the node. Taking the identity from the peers and keeping the data would be the quickest repair, but then a retired disk with one flipped bit joins the replacement, which is the failure that the record prevents. A second copy of the record would still need a rule for losing both. So the node moves its data to `quarantine/unidentified/` and starts as an empty one. That counts as one lost disk in the restart rule, like a damaged log.

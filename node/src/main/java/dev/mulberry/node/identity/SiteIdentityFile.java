@@ -1,13 +1,24 @@
 package dev.mulberry.node.identity;
 
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FormatHeader;
 import dev.mulberry.storage.StorageFile;
+import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The record of a data directory's {@link SiteIdentity}. It is written before any other data. Every method blocks. */
 public final class SiteIdentityFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityFile.class);
+    private static final List<String> RAFT_DIRECTORIES = List.of("wal", "snapshots");
+    private static final String QUARANTINE_DIRECTORY = "quarantine/unidentified/";
     private static final String PATH = "site-identity";
     private static final String PARTIAL_PATH = PATH + ".partial";
     private static final FormatHeader FORMAT = new FormatHeader(PATH, 0x4449534D, 1, Integer.BYTES + Long.BYTES);
@@ -28,15 +39,47 @@ public final class SiteIdentityFile {
     /** Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0. */
     static SiteIdentity loadIdentity(FileSystem fileSystem) throws IOException {
         if (!fileSystem.exists(PATH)) {
-            if (!fileSystem.listFiles("wal").isEmpty()
-                    || !fileSystem.listFiles("snapshots").isEmpty()) {
+            if (!listPaths(fileSystem, RAFT_DIRECTORIES).isEmpty()) {
                 return SiteIdentity.UNRECORDED;
             }
-            writeIdentity(fileSystem, SiteIdentity.UNKNOWN);
+        } else {
+            try (StorageFile file = fileSystem.open(PATH, FileSystem.OpenMode.READ)) {
+                ByteBuffer fields = FORMAT.readFields(file, 0);
+                return new SiteIdentity(fields.getInt(), fields.getLong());
+            } catch (CorruptDataException error) {
+                LOGGER.warn(
+                        "{} is damaged, so the node moves its data to {} and is rebuilt from its peers: {}",
+                        PATH,
+                        QUARANTINE_DIRECTORY,
+                        error.getMessage());
+                quarantineData(fileSystem);
+            }
         }
-        try (StorageFile file = fileSystem.open(PATH, FileSystem.OpenMode.READ)) {
-            ByteBuffer fields = FORMAT.readFields(file, 0);
-            return new SiteIdentity(fields.getInt(), fields.getLong());
+        writeIdentity(fileSystem, SiteIdentity.UNKNOWN);
+        return SiteIdentity.UNKNOWN;
+    }
+
+    /**
+     * Empties the directory. Its data may be a retired site's, so it must not take the identity of the peers. The damaged
+     * record is replaced only afterwards, so that a start that is interrupted here is repeated.
+     */
+    private static void quarantineData(FileSystem fileSystem) throws IOException {
+        List<String> directories = new ArrayList<>(RAFT_DIRECTORIES);
+        for (int shardId = 0; shardId < Topology.MAX_SHARD_COUNT; shardId++) {
+            for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
+                directories.add(ShardHistory.formatDirectory(shardId, origin));
+            }
         }
+        for (String path : listPaths(fileSystem, directories)) {
+            fileSystem.move(path, QUARANTINE_DIRECTORY + path);
+        }
+    }
+
+    private static List<String> listPaths(FileSystem fileSystem, List<String> directories) throws IOException {
+        List<String> paths = new ArrayList<>();
+        for (String directory : directories) {
+            fileSystem.listFiles(directory).forEach(fileName -> paths.add(directory + "/" + fileName));
+        }
+        return paths;
     }
 }

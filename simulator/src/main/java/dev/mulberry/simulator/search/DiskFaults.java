@@ -46,6 +46,7 @@ final class DiskFaults {
                 new FaultKind("disk_old", this::restoreBackupLater),
                 new FaultKind("damaged_log", () -> damageFiles("wal/", 8)),
                 new FaultKind("damaged_snapshot", () -> damageFiles("snapshots/", 1)),
+                new FaultKind("damaged_identity", () -> damageFiles("site-identity", 1)),
                 new FaultKind("damaged_history", () -> damageFiles("history/", 2)),
                 new FaultKind("damaged_history_while_running", this::flipHistoryBit));
     }

@@ -63,6 +63,23 @@ class SiteIdentityScenarioTest extends Scenario {
         restartOnDisk(getNode("c1"), currentDisk);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskWithADamagedIdentityIsQuarantinedAndRebuilt(boolean isDiskRetired) {
+        tradeAtSiteC();
+        MemoryFileSystem disk = getNode("c1").getDisk();
+        if (isDiskRetired) {
+            retireAndReplaceSiteC();
+        }
+
+        disk.flipBit("site-identity", 70);
+        restartOnDisk(getNode("c1"), disk);
+        simulation.awaitReadiness();
+
+        assertThat(getIdentity("c1")).isEqualTo(getIdentity("c2"));
+        assertThat(disk.listPaths("quarantine/unidentified/wal/")).isNotEmpty();
+    }
+
     @Test
     void replacementIgnoresLateMessagesOfTheLostMachines() {
         tradeAtSiteC();
