@@ -50,6 +50,13 @@ public final class EventCodec {
         return EventType.findByCode(buffer.getByte(offset + TYPE_OFFSET));
     }
 
+    /** Returns whether the event at {@code offset} is a fill that leaves its order a remainder, without decoding it. */
+    public static boolean isPartialFill(DirectBuffer buffer, int offset) {
+        // A fill ends with its remaining quantity and one byte of flags, and only the varint of 0 ends with a 0.
+        return readType(buffer, offset) == EventType.FILL
+                && buffer.getByte(offset + readLength(buffer, offset) - 2) != 0;
+    }
+
     /** Returns whether an event of this format version starts at {@code offset} and ends by {@code limit}. */
     public static boolean hasValidHeader(DirectBuffer buffer, int offset, int limit) {
         if (limit - offset < HEADER_BYTES) {

@@ -10,7 +10,7 @@ import org.agrona.DirectBuffer;
 /** One replica of a shard, as its {@link ShardService}s see it. Confined to the shard's loop. */
 public interface Shard {
     /** The largest command that {@link #propose} takes. */
-    int MAX_COMMAND_BYTES = 64 * 1024;
+    int MAX_COMMAND_BYTES = 1000 * 1024;
 
     int getShardId();
 

@@ -1,19 +1,21 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.clock.HybridTimestamp;
-import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.shard.Shard;
-import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the received events of one origin log as import commands: always the longest prefix that may be imported now.
  *
  * <p>Commands are applied in the order of proposal, so a dependency on another log is satisfied as soon as that log has
  * been <em>proposed</em> far enough. Imports are thus pipelined, and no event enters the command log twice.
+ *
+ * <p>A command never ends inside a <em>match</em>: the consecutive fills of one order, with the quota moves between them.
+ * Otherwise the loss of the origin could leave a fill-or-kill order partly filled.
  */
 final class OriginImporter {
     /** Bounds the time that applying one command takes. */
@@ -22,21 +24,22 @@ final class OriginImporter {
     /** Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. */
     private static final int MAX_UNAPPLIED_EVENTS = 8192;
 
+    /** Only a match of over about 10,000 fills is larger, and is split. */
+    private static final int MAX_MATCH_BYTES = Shard.MAX_COMMAND_BYTES - 2 * EventCodec.MAX_EVENT_BYTES;
+
     private final Shard shard;
     private final int origin;
     private final Subscription subscription;
     private final ImportQueue queue;
     private final OriginImporter[] importersByOrigin;
     private final ImportPacer pacer = new ImportPacer();
-    private final CommandWriter commands = new CommandWriter();
+    private final PendingImport pending;
     private final Event importedEvent = new Event();
-    private final LongAdder proposedEventCounter;
 
-    private long proposedIndex;
-    private long proposedHash;
     private long requiredIndex;
 
     private boolean isDelayedByTimestamp;
+    private boolean isInsideMatch;
 
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
     OriginImporter(Shard shard, int origin, Subscription subscription, OriginImporter[] importersByOrigin) {
@@ -45,24 +48,45 @@ final class OriginImporter {
         this.subscription = subscription;
         this.queue = subscription.getQueue();
         this.importersByOrigin = importersByOrigin;
-        proposedEventCounter = shard.getNodeContext().getCounters().getCounter("shipping_imported_events");
+        pending = new PendingImport(shard, origin);
         resetToCommitted();
     }
 
     /** Discards the received events and continues from the engine's import cursor. */
     void resetToCommitted() {
-        proposedIndex = shard.getEngine().getLastIndex(origin);
-        proposedHash = shard.getEngine().getRunningHash(origin);
+        long index = shard.getEngine().getLastIndex(origin);
+        long runningHash = shard.getEngine().getRunningHash(origin);
         isDelayedByTimestamp = false;
-        queue.resetTo(proposedIndex, proposedHash);
+        isInsideMatch = false;
+        pending.resetTo(index, runningHash);
+        queue.resetTo(index, runningHash);
+    }
+
+    /** Discards the received events if a retired site sent them. Its replacement continues the log with other events. */
+    void discardEventsOfRetiredSite() {
+        ReceivedBatch batch = queue.peekBatch();
+        if (pending.isFromRetiredSite()
+                || (batch != null
+                        && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation()))) {
+            resetToCommitted();
+        }
+    }
+
+    boolean hasUnproposedEvents() {
+        return queue.getReceivedIndex() > getProposedIndex();
     }
 
     Subscription getSubscription() {
         return subscription;
     }
 
+    /** Returns the last event that has left the queue, where the receive window starts. */
+    long getConsumedIndex() {
+        return pending.getLastIndex();
+    }
+
     long getProposedIndex() {
-        return proposedIndex;
+        return pending.getProposedIndex();
     }
 
     /** Returns whether the next event's timestamp is too far ahead of reference time. */
@@ -74,27 +98,63 @@ final class OriginImporter {
         return pacer;
     }
 
-    /** Proposes at most one command, and returns whether it did. */
+    /** Proposes at most one command, and returns whether it made progress. */
     boolean proposeNextEvents(long nowNanos) {
         ReceivedBatch batch = queue.peekBatch();
-        if (batch == null) {
-            return false;
+        if (isInsideMatch && hasMatchEnded(batch)) {
+            isInsideMatch = false;
+            pending.proposeCommand();
+            return true;
         }
+        return batch != null && consumeEvents(batch, nowNanos);
+    }
+
+    /**
+     * No event follows the fills of an order that goes on waiting. But the source's log never ends inside a match, and
+     * no match contains an IMPORTED event, which may itself be waiting for these fills.
+     */
+    private boolean hasMatchEnded(@Nullable ReceivedBatch batch) {
+        return batch == null
+                ? pending.getLastIndex() == subscription.getSourceProgress().committedIndex()
+                : EventCodec.readType(batch.getEvents(), batch.getPosition()) == EventType.IMPORTED;
+    }
+
+    /** Proposes the admitted events of {@code batch}, except those of an unfinished match. Returns whether there were any. */
+    private boolean consumeEvents(ReceivedBatch batch, long nowNanos) {
         long maxTimestamp = shard.getNodeContext().getClockGuard().getMaxImportTimestamp();
         long newestTimestamp = subscription.getSourceProgress().committedTimestamp();
         long maxIndex = Math.min(
-                proposedIndex + MAX_COMMAND_EVENTS, shard.getEngine().getLastIndex(origin) + MAX_UNAPPLIED_EVENTS);
+                getProposedIndex() + MAX_COMMAND_EVENTS, shard.getEngine().getLastIndex(origin) + MAX_UNAPPLIED_EVENTS);
         int startOffset = batch.getPosition();
+        int endOffset = startOffset;
+        long endIndex = 0;
         while (batch.hasNextEvent()
-                && batch.getNextIndex() <= maxIndex
+                && (isInsideMatch || batch.getNextIndex() <= maxIndex)
                 && admitNextEvent(batch, maxTimestamp, newestTimestamp, nowNanos)) {
+            isInsideMatch = mayMatchContinue(batch)
+                    && pending.getSizeBytes() + batch.getPosition() - startOffset < MAX_MATCH_BYTES;
             batch.skipEvent();
+            if (!isInsideMatch) {
+                endOffset = batch.getPosition();
+                endIndex = batch.getNextIndex() - 1;
+            }
         }
-        if (batch.getPosition() == startOffset) {
-            return false;
+        if (endOffset > startOffset) {
+            pending.addEvents(batch, startOffset, endOffset, endIndex);
+            pending.proposeCommand();
         }
-        proposeEvents(batch, startOffset);
-        return true;
+        if (batch.getPosition() > endOffset) {
+            pending.addEvents(batch, endOffset, batch.getPosition(), batch.getNextIndex() - 1);
+        }
+        return batch.getPosition() > startOffset;
+    }
+
+    /** Returns whether a later fill may belong to the same match as the event at the cursor. */
+    private boolean mayMatchContinue(ReceivedBatch batch) {
+        EventType type = EventCodec.readType(batch.getEvents(), batch.getPosition());
+        return (type == EventType.TRANSFER || type == EventType.RELEASE)
+                ? isInsideMatch
+                : EventCodec.isPartialFill(batch.getEvents(), batch.getPosition());
     }
 
     private boolean admitNextEvent(ReceivedBatch batch, long maxTimestamp, long newestTimestamp, long nowNanos) {
@@ -105,7 +165,7 @@ final class OriginImporter {
         if (timestamp > maxTimestamp || !checkDependencies(batch)) {
             return false;
         }
-        if (isBacklog && index <= requiredIndex) {
+        if (isInsideMatch || (isBacklog && index <= requiredIndex)) {
             return true;
         }
         return !(isBacklog && pacer.isBeyondLimit(index, timestamp)) && pacer.tryAcquire(timestamp, nowNanos);
@@ -126,7 +186,7 @@ final class OriginImporter {
     private boolean checkDependency(int otherOrigin, long index) {
         OriginImporter other = importersByOrigin[otherOrigin];
         if (otherOrigin == origin
-                || index <= other.proposedIndex
+                || index <= other.getProposedIndex()
                 || index <= shard.getEngine().getLastIndex(otherOrigin)) {
             return true;
         }
@@ -134,26 +194,5 @@ final class OriginImporter {
             other.requiredIndex = index;
         }
         return false;
-    }
-
-    private void proposeEvents(ReceivedBatch batch, int startOffset) {
-        long lastHash = batch.hasNextEvent()
-                ? batch.extendHash(proposedHash, startOffset, batch.getPosition())
-                : batch.getLastHash();
-        int length = commands.writeImport(
-                origin,
-                batch.getSourceSite(),
-                batch.getSourceIncarnation(),
-                proposedIndex + 1,
-                proposedHash,
-                lastHash,
-                batch.getEvents(),
-                startOffset,
-                batch.getPosition() - startOffset);
-        shard.propose(commands.getBuffer(), 0, length);
-        long lastIndex = batch.getNextIndex() - 1;
-        proposedEventCounter.add(lastIndex - proposedIndex);
-        proposedIndex = lastIndex;
-        proposedHash = lastHash;
     }
 }

@@ -88,7 +88,7 @@ final class ShardImporter {
     boolean advanceWindows() {
         boolean hasMoved = false;
         for (OriginImporter importer : importersByOrigin) {
-            hasMoved |= importer.getSubscription().advanceWindow(importer.getProposedIndex());
+            hasMoved |= importer.getSubscription().advanceWindow(importer.getConsumedIndex());
         }
         return hasMoved;
     }
@@ -139,10 +139,7 @@ final class ShardImporter {
         updatePacers(nowNanos);
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];
-            ReceivedBatch batch = importer.getSubscription().getQueue().peekBatch();
-            if (batch != null && engine.isRetired(batch.getSourceSite(), batch.getSourceIncarnation())) {
-                importer.resetToCommitted();
-            }
+            importer.discardEventsOfRetiredSite();
             importer.getSubscription().checkProgress(nowNanos);
             if (importer.isDelayedByTimestamp()) {
                 raiseTimestampAlarm(origin, nowNanos);
@@ -166,7 +163,7 @@ final class ShardImporter {
         importDeadlineNanos = Loop.NO_DEADLINE;
         quietFromNanos = nowNanos + ShippingTicks.QUIET_NANOS;
         for (OriginImporter importer : importersByOrigin) {
-            if (importer.getSubscription().getQueue().peekBatch() != null) {
+            if (importer.hasUnproposedEvents()) {
                 hasQueuedEvents = true;
                 importDeadlineNanos =
                         Math.min(importDeadlineNanos, importer.getPacer().getDeadlineNanos(nowNanos));

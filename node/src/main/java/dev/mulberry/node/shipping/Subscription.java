@@ -12,7 +12,7 @@ import org.agrona.DirectBuffer;
  * A leader's request for one origin log: from which site, from where, and how far.
  *
  * <p>The log comes from its origin while that link works, and otherwise through the third site. The window is counted
- * from the last proposed event, so a receiver that imports slowly slows its sender and memory does not depend on the
+ * from the last consumed event, so a receiver that imports slowly slows its sender and memory does not depend on the
  * backlog. Like a TCP receive window it grows with the rate of consumption. Every kind of loss is repaired in one way:
  * if the source has more and nothing arrives, the stream is restarted.
  */
@@ -73,11 +73,11 @@ final class Subscription {
     }
 
     /** Moves the window in steps of a quarter, so that the source reads whole blocks. Returns whether it moved. */
-    boolean advanceWindow(long proposedIndex) {
-        if (proposedIndex + windowEvents - limitIndex < windowEvents / 4) {
+    boolean advanceWindow(long consumedIndex) {
+        if (consumedIndex + windowEvents - limitIndex < windowEvents / 4) {
             return false;
         }
-        limitIndex = proposedIndex + windowEvents;
+        limitIndex = consumedIndex + windowEvents;
         return true;
     }
 

@@ -17,6 +17,7 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,27 @@ class SiteScenarioTest extends Scenario {
         assertThat(getEngine("c").getRunningHash(SITE_A))
                 .isEqualTo(getEngine("b").getRunningHash(SITE_A));
         runCommand("b", "site.retire", "a");
+    }
+
+    @Test
+    void cutOffDoesNotFallBetweenTheFillsOfOneOrder() {
+        SimulatedClient dealer = connectDealer("b");
+        for (int count = 0; count < 60; count++) {
+            postOffer(dealer, 3);
+        }
+        AtomicInteger batchCount = new AtomicInteger();
+        dropMessages(Links.oneWay("a", "c"));
+        dropMessages(Links.oneWay("a", "b")
+                .and(Scenario::isEventBatch)
+                .and(_ -> !listEvents("a", EventType.FILL).isEmpty() && batchCount.incrementAndGet() > 1));
+        assertThat(awaitFilledQuantity(sendFillOrKill(traderAtA, 160))).isEqualTo(160);
+        runForMillis(300);
+
+        destroySite("a");
+        runCommand("b", "site.retire", "a");
+
+        assertThat(listEvents("a", EventType.FILL))
+                .noneMatch(fill -> simulation.getCommittedLogs().isImported(fill.id()));
     }
 
     @Test
