@@ -99,6 +99,7 @@ public final class FeedService implements ShardService {
         openSubscriptions.clear();
         subscriptionsByGateway.clear();
         intake.clear();
+        queryServer.onLeadershipLost();
     }
 
     @Override
@@ -154,6 +155,7 @@ public final class FeedService implements ShardService {
         if (!shard.isLeader()) {
             return Loop.NO_DEADLINE;
         }
+        queryServer.poll(nowNanos);
         long deadlineNanos = Loop.NO_DEADLINE;
         for (int i = openSubscriptions.size() - 1; i >= 0; i--) {
             Subscription subscription = openSubscriptions.get(i);

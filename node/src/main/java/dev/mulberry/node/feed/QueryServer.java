@@ -3,6 +3,7 @@ package dev.mulberry.node.feed;
 import dev.mulberry.engine.BookLevel;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.feed.HistoryQueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryDecoder;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.BookEncoder;
@@ -25,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class QueryServer {
     private static final int QUOTA_ROWS_PER_STEP = 128;
 
+    private final HistoryQueryQueue historyQueries = new HistoryQueryQueue();
     private final Shard shard;
     private final MergedHistory history;
 
@@ -36,8 +38,8 @@ final class QueryServer {
     void onQuery(int gatewayAddress, QueryDecoder query) {
         QueryStep step = new QueryStep(
                 shard,
-                gatewayAddress,
-                query.stepId(),
+                historyQueries,
+                new StepKey(gatewayAddress, query.stepId()),
                 query.accountId(),
                 query.duplicatePosition(),
                 Cursor.of(query::continuation));
@@ -46,20 +48,35 @@ final class QueryServer {
         new FrameReader().read(frameBytes, 0, frameBytes.capacity(), frame -> dispatchQuery(step, frame));
     }
 
+    void poll(long nowNanos) {
+        historyQueries.startSteps(nowNanos);
+    }
+
+    void onLeadershipLost() {
+        historyQueries.clear();
+    }
+
     private void dispatchQuery(QueryStep step, Frame frame) {
         switch (frame.getTemplateId()) {
             case BookQueryDecoder.TEMPLATE_ID -> sendBook(step, frame.decode(new BookQueryDecoder()));
             case QuotaQueryDecoder.TEMPLATE_ID -> sendQuota(step, frame.decode(new QuotaQueryDecoder()));
             case RequestStatusQueryDecoder.TEMPLATE_ID ->
-                new RequestStatusRead(history, step, frame.decode(new RequestStatusQueryDecoder())).start();
+                queueRead(
+                        step,
+                        new RequestStatusRead(history, step, frame.decode(new RequestStatusQueryDecoder()))::start);
             case HistoryQueryDecoder.TEMPLATE_ID ->
-                new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder())).start();
+                queueRead(step, new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
             case DigestQueryDecoder.TEMPLATE_ID ->
-                new DigestRead(history, step, frame.decode(new DigestQueryDecoder())).start();
+                queueRead(step, new DigestRead(history, step, frame.decode(new DigestQueryDecoder()))::start);
             default -> {
                 // A newer gateway's query during a rolling upgrade. It times out there.
             }
         }
+    }
+
+    private void queueRead(QueryStep step, Runnable start) {
+        historyQueries.addStep(
+                step.key(), start, shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
 
     private void sendBook(QueryStep step, BookQueryDecoder query) {

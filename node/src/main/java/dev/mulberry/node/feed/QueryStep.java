@@ -1,5 +1,6 @@
 package dev.mulberry.node.feed;
 
+import dev.mulberry.node.feed.HistoryQueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryResultEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
@@ -17,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param continuation zeros, or what the previous step passed to {@link #sendPart}
  */
 record QueryStep(
-        Shard shard, int gatewayAddress, long stepId, int accountId, long duplicatePosition, Cursor continuation) {
+        Shard shard, HistoryQueryQueue queue, StepKey key, int accountId, long duplicatePosition, Cursor continuation) {
     /** Larger results take the bulk connection, so that they delay no execution report. */
     private static final int BULK_THRESHOLD_BYTES = 8 * 1024;
 
@@ -44,13 +45,16 @@ record QueryStep(
     private void sendResult(DirectBuffer content, boolean unformatted, boolean last, Cursor nextContinuation) {
         BatchWriter message = new BatchWriter();
         QueryResultEncoder result = message.beginMessage(new QueryResultEncoder())
-                .stepId(stepId)
+                .stepId(key.stepId())
                 .unformatted(BatchWriter.encodeFlag(unformatted))
                 .last(BatchWriter.encodeFlag(last));
         nextContinuation.writeTo(result::putContinuation);
         message.endMessage(result.putFrames(content, 0, content.capacity()));
-        int destination = content.capacity() > BULK_THRESHOLD_BYTES ? Address.toBulk(gatewayAddress) : gatewayAddress;
+        int destination =
+                content.capacity() > BULK_THRESHOLD_BYTES ? Address.toBulk(key.gatewayAddress()) : key.gatewayAddress();
         shard.send(destination, message.getBuffer(), 0, message.getLength());
+        queue.onStepAnswered(key);
+        shard.requestPoll();
     }
 
     void sendRejection(long queryId, Reason reason, String detail) {

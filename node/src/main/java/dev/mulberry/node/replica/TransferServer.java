@@ -11,7 +11,9 @@ import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
 import java.util.AbstractList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Answers other replicas' requests for this replica's snapshot and history. */
 final class TransferServer {
@@ -23,6 +25,9 @@ final class TransferServer {
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
     private final int chunkBytes;
+
+    /** The peers whose history page is being read. Their retries would only make a slow disk slower. */
+    private final Set<Integer> readerNodeIds = new HashSet<>();
 
     TransferServer(Replica replica, ReplicaHost host, SnapshotFile snapshotFile, ReplicaHistory history) {
         this.replica = replica;
@@ -53,11 +58,12 @@ final class TransferServer {
 
     void onHistoryRequest(int senderId, HistoryRequest request) {
         int origin = request.origin();
-        if (!history.hasOrigin(origin)) {
+        if (!history.hasOrigin(origin) || !readerNodeIds.add(senderId)) {
             return;
         }
         OriginLog log = history.getFiles().getLog(origin);
         log.read(HistoryQuery.ofRange(request.fromIndex(), log.getLastIndex(), chunkBytes), page -> {
+            readerNodeIds.remove(senderId);
             if (page.getEventCount() > 0) {
                 replica.sendTransferMessage(senderId, new HistoryData(origin, viewEvents(page)));
             } else if (page.getStatus() == HistoryPage.Status.EXPIRED) {

@@ -90,9 +90,12 @@ public final class LoopThread implements LoopContext, Transport {
                 return !wakeRequested;
             }
         };
-        backgroundQueue = new BackgroundQueue(name + "-io", this::execute, this::stopOnFailure);
-        applyQueue = new BackgroundQueue(name + "-apply", this::execute, this::stopOnFailure);
-        snapshotQueue = new BackgroundQueue(name + "-snapshot", this::execute, this::stopOnFailure);
+        backgroundQueue =
+                new BackgroundQueue(name + "-io", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
+        applyQueue =
+                new BackgroundQueue(name + "-apply", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
+        snapshotQueue = new BackgroundQueue(
+                name + "-snapshot", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
     }
 
     @Override
