@@ -13,6 +13,7 @@ final class ElectionTimer {
     private long electionDeadlineNanos;
     private long contactExpiryNanos = Long.MIN_VALUE;
     private boolean postponed;
+    private boolean pauseExcused;
 
     ElectionTimer(ReplicaState state) {
         this.state = state;
@@ -24,6 +25,7 @@ final class ElectionTimer {
         silenceDeadlineNanos = state.nowNanos + state.getElectionTimeoutNanos();
         electionDeadlineNanos = RaftGroup.NO_DEADLINE;
         postponed = false;
+        pauseExcused = false;
     }
 
     /** Records a leader's message or a vote. The contact expires early, since peers last heard the leader earlier. */
@@ -36,7 +38,12 @@ final class ElectionTimer {
         return state.nowNanos < contactExpiryNanos;
     }
 
-    boolean isLeaderSilent() {
+    /** A poll long after the deadline means that this loop was paused, and perhaps the leader's too. That is excused once. */
+    boolean checkLeaderSilent() {
+        if (!pauseExcused && state.nowNanos - settings.heartbeatIntervalNanos() / 2 > silenceDeadlineNanos) {
+            silenceDeadlineNanos = state.nowNanos + settings.heartbeatIntervalNanos();
+            pauseExcused = true;
+        }
         return state.nowNanos >= silenceDeadlineNanos;
     }
 

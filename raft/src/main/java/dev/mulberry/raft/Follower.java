@@ -138,7 +138,7 @@ final class Follower implements Role {
     @Override
     public long poll() {
         sendDurableResponses();
-        if (timer.isLeaderSilent()) {
+        if (timer.checkLeaderSilent()) {
             suspectLeader();
         }
         if (survey == null && timer.isElectionDue()) {

@@ -16,6 +16,7 @@ import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.server.network.HandshakeGroup;
 import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.os.HugePages;
+import dev.mulberry.server.os.MemoryHolder;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.server.warmup.WarmUp;
@@ -95,6 +96,10 @@ public final class ServerProcess {
     /** Runs the node until the process ends. */
     public void runNode(TimeSource timeSource) throws IOException, InterruptedException {
         LOGGER.info("starting node {} with {}", configuration.getName(), configuration.resources());
+        if (!MemoryHolder.startHolder()) {
+            LOGGER.info(
+                    "this system allows no memory holder, so peers will notice a crash of this node only by a timeout");
+        }
         try (var _ = DataDirectory.lockDirectory(cluster, configuration);
                 MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);

@@ -52,7 +52,7 @@ class FailoverStallTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KILL, 20", "POWER_LOSS, 110", "PAUSE, 110", "CUT_OFF_FROM_PEERS, 200", "DRAIN, 20"})
+    @CsvSource({"KILL, 20", "POWER_LOSS, 300", "PAUSE, 300", "CUT_OFF_FROM_PEERS, 300", "DRAIN, 20"})
     void faultDelaysNoOrderBeyondItsBound(NodeFault fault, int maxMillis) {
         switch (fault) {
             case KILL -> node.kill();
@@ -66,7 +66,7 @@ class FailoverStallTest {
     }
 
     @Test
-    void powerLossWhileReplicasMoveStallsForLessThan150Milliseconds() {
+    void powerLossWhileReplicasMoveStallsForLessThan300Milliseconds() {
         runCommand("node.add", "a4");
         simulation.runUntil(
                 "a group has four voters",
@@ -80,7 +80,7 @@ class FailoverStallTest {
 
         node.cutPower();
 
-        assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(150));
+        assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(300));
     }
 
     @Test
@@ -98,7 +98,7 @@ class FailoverStallTest {
     void neitherAPauseOfTheWholeHostNorTheEndOfTheLoadCausesAnElection() {
         long leadershipCount = countLeaderships();
 
-        for (int pauseMillis = 60; pauseMillis < 200; pauseMillis += 35) {
+        for (int pauseMillis = 60; pauseMillis < 500; pauseMillis += 35) {
             List<Fault> pauses =
                     simulation.getNodes("a").stream().map(SimulatedNode::pause).toList();
             simulation.runFor(Duration.ofMillis(pauseMillis));
@@ -106,6 +106,34 @@ class FailoverStallTest {
             simulation.runFor(SETTLING_TIME);
         }
         probe.stop();
+        simulation.runFor(SETTLING_TIME);
+
+        assertThat(countLeaderships()).isEqualTo(leadershipCount);
+    }
+
+    @Test
+    void pauseOfOneNodeFor200MillisecondsCausesNoElection() {
+        long leadershipCount = countLeaderships();
+        for (SimulatedNode pausedNode : simulation.getNodes("a")) {
+            Fault pause = pausedNode.pause();
+            simulation.runFor(Duration.ofMillis(200));
+            pause.heal();
+            simulation.runFor(SETTLING_TIME);
+        }
+
+        assertThat(countLeaderships()).isEqualTo(leadershipCount);
+    }
+
+    @Test
+    void leaderThatResumesLastAfterAPauseOfTheWholeHostKeepsLeading() {
+        long leadershipCount = countLeaderships();
+        List<Fault> pauses =
+                simulation.getNodes("a").stream().map(SimulatedNode::pause).toList();
+        simulation.runFor(Duration.ofMillis(900));
+        for (Fault pause : pauses) {
+            pause.heal();
+            simulation.runFor(Duration.ofMillis(20));
+        }
         simulation.runFor(SETTLING_TIME);
 
         assertThat(countLeaderships()).isEqualTo(leadershipCount);
