@@ -1,5 +1,7 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.ResumeToken;
@@ -46,10 +48,13 @@ final class SessionStore implements MessageStore {
         return orders;
     }
 
-    /** Returns where to resume. A token is saved only now and then; {@link #recordReport} drops what it repeats. */
+    /**
+     * Returns where to resume. A token is saved only now and then: {@link #recordReport} drops what it repeats, and the venue
+     * must be told of the later reports, or it would not announce their loss.
+     */
     ResumeToken readResumeToken() {
         return readProperty(RESUME_TOKEN)
-                .map(text -> ResumeToken.parse(text).withUnstartedShardsReplayed())
+                .map(text -> ResumeToken.parse(text).withUnstartedShardsReplayed().withUnconfirmedEvents(listLastReportedEvents()))
                 .orElse(ResumeToken.PRESENT);
     }
 
@@ -77,7 +82,7 @@ final class SessionStore implements MessageStore {
         if (eventId.position() == LogPosition.START) {
             return true;
         }
-        String name = "reported_" + eventId.shard() + "_" + eventId.origin();
+        String name = getReportedName(eventId.shard(), eventId.origin());
         // A drop copy receives two reports of a fill, the maker's last.
         long rank = 2 * eventId.position() + (report.maker() ? 1 : 0);
         if (rank <= readNumber(name, 0)) {
@@ -161,6 +166,20 @@ final class SessionStore implements MessageStore {
 
     @Override
     public void refresh() {}
+
+    private List<EventId> listLastReportedEvents() {
+        List<EventId> eventIds = new ArrayList<>();
+        for (int shard = 0; shard < Protocol.MAX_SHARD_COUNT; shard++) {
+            for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+                eventIds.add(new EventId(shard, origin, readNumber(getReportedName(shard, origin), 0) / 2));
+            }
+        }
+        return eventIds;
+    }
+
+    private static String getReportedName(int shard, int origin) {
+        return "reported_" + shard + "_" + origin;
+    }
 
     private long readNumber(String name, long defaultValue) {
         return readProperty(name).map(Long::parseLong).orElse(defaultValue);

@@ -416,8 +416,9 @@ class FixGatewayTest {
             assertThat(cancelling.receiveMessage() + cancelling.receiveMessage())
                     .contains("|531=7|", "|150=6|");
             applyFault("kill", "c1");
-            venue.retireSite("c");
+            // At once, before the gateway saves resume tokens that cover the lost events.
             venue.crashAndRestartGateway(2, 0);
+            venue.retireSite("c");
             isolated.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
 
             isolated.expectMessage("35=8|150=H|39=4|14=0|151=0|19=" + execId);

@@ -1,5 +1,7 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.EventId;
+import java.util.Collection;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 
@@ -59,6 +61,16 @@ public final class ResumeToken {
      */
     public ResumeToken withUnstartedShardsReplayed() {
         return new ResumeToken(coveredShardMask, BEGINNING.startedShardMask, positions);
+    }
+
+    /**
+     * Returns a token whose session also learns whether {@code eventIds} are confirmed or lost with their site. Use it if
+     * reports were acted on after the token was stored, and pass the newest of each shard and origin.
+     */
+    public ResumeToken withUnconfirmedEvents(Collection<EventId> eventIds) {
+        Cursors cursors = createCursors();
+        eventIds.forEach(eventId -> cursors.addUnconfirmed(eventId.shard(), eventId.origin(), eventId.position()));
+        return cursors.createToken(coveredShardMask);
     }
 
     /** Throws if a session of the shards in {@code shardMask} would skip or repeat reports with this token. */
