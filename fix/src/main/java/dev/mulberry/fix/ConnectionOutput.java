@@ -2,6 +2,7 @@ package dev.mulberry.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.mulberry.client.transport.TlsStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ final class ConnectionOutput {
     /** Includes the bytes that wait for their commit. */
     private long unsentBytes;
 
+    private long writtenBytes;
     private int largestWriteBytes;
 
     ConnectionOutput(Channel channel, Store store, GroupCommit commit) {
@@ -56,9 +58,13 @@ final class ConnectionOutput {
     }
 
     private void writeBytes(byte[] bytes) {
+        writtenBytes += bytes.length;
         // The answer to a ResendRequest is one write, which may exceed the limit however fast the client reads.
         if (unsentBytes > MAX_UNSENT_BYTES + largestWriteBytes) {
             LOGGER.info("Disconnecting {}: it has not read {} bytes", channel.remoteAddress(), unsentBytes);
+            channel.close();
+        } else if (writtenBytes > TlsStream.MAX_BYTES_PER_KEY) {
+            LOGGER.info("Disconnecting {}: its TLS key has reached its usage limit", channel.remoteAddress());
             channel.close();
         } else {
             channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> unsentBytes -= bytes.length);

@@ -1,13 +1,13 @@
 package dev.mulberry.fix;
 
-import dev.mulberry.protocol.Protocol;
-import java.util.ArrayList;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.Write.Statement;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HashMap;
@@ -54,7 +54,9 @@ final class SessionStore implements MessageStore {
      */
     ResumeToken readResumeToken() {
         return readProperty(RESUME_TOKEN)
-                .map(text -> ResumeToken.parse(text).withUnstartedShardsReplayed().withUnconfirmedEvents(listLastReportedEvents()))
+                .map(text -> ResumeToken.parse(text)
+                        .withUnstartedShardsReplayed()
+                        .withUnconfirmedEvents(listLastReportedEvents()))
                 .orElse(ResumeToken.PRESENT);
     }
 

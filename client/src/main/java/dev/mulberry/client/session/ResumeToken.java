@@ -1,9 +1,9 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
-import java.util.Collection;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Collection;
 
 /**
  * Everything a session has received, as one immutable value. Store {@link #toString} together with the reports that it

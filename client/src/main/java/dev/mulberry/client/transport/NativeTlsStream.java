@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the descriptor and the native addresses are used only while {@link #open} is true.
  */
-final class NativeTlsStream implements TlsStream, EpollIoHandle {
+final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     /** Room for an alert that BoringSSL writes while it reads. It answers a key update with the next write. */
     private static final int ALERT_BUFFER_BYTES = 64;
 
@@ -115,7 +115,7 @@ final class NativeTlsStream implements TlsStream, EpollIoHandle {
     }
 
     @Override
-    public void writeBytes(DirectBuffer buffer, int offset, int length) {
+    void encryptAndTransmit(DirectBuffer buffer, int offset, int length) {
         try {
             for (int written = 0; written < length && open; written += RecordBuffers.MAX_PIECE_BYTES) {
                 int pieceLength = Math.min(RecordBuffers.MAX_PIECE_BYTES, length - written);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The portable stream, for systems without epoll or BoringSSL: the last handler of an ordinary Netty pipeline. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, and the receiver hears of that.
-final class PipelineTlsStream extends SimpleChannelInboundHandler<ByteBuf> implements TlsStream {
+final class PipelineTlsStream extends KeyLimitedStream {
     private final Channel channel;
     private final Receiver receiver;
     private long queuedBytes;
@@ -27,7 +27,7 @@ final class PipelineTlsStream extends SimpleChannelInboundHandler<ByteBuf> imple
 
     TlsStream startReading(EventLoop eventLoop) {
         eventLoop.register(channel);
-        channel.pipeline().addLast(this);
+        channel.pipeline().addLast(new InputHandler());
         channel.closeFuture().addListener(closed -> {
             open = false;
             eventLoop.execute(() -> receiver.onClosed(failure));
@@ -46,7 +46,7 @@ final class PipelineTlsStream extends SimpleChannelInboundHandler<ByteBuf> imple
     }
 
     @Override
-    public void writeBytes(DirectBuffer buffer, int offset, int length) {
+    void encryptAndTransmit(DirectBuffer buffer, int offset, int length) {
         if (open) {
             byte[] copy = new byte[length];
             buffer.getBytes(offset, copy);
@@ -61,19 +61,21 @@ final class PipelineTlsStream extends SimpleChannelInboundHandler<ByteBuf> imple
         channel.close();
     }
 
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-        if (open) {
-            receiver.onBytesReceived(new UnsafeBuffer(ByteBufUtil.getBytes(input)), 0, input.readableBytes());
+    private final class InputHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+            if (open) {
+                receiver.onBytesReceived(new UnsafeBuffer(ByteBufUtil.getBytes(input)), 0, input.readableBytes());
+            }
         }
-    }
 
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // The SslHandler closes the channel before it reports why.
-        if (failure == null) {
-            failure = cause;
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            // The SslHandler closes the channel before it reports why.
+            if (failure == null) {
+                failure = cause;
+            }
+            close();
         }
-        close();
     }
 }

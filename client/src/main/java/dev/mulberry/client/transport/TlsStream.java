@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The byte stream of a TLS connection after its handshake. Confined to one event loop; see {@link TlsHandover}. */
 public interface TlsStream {
+    /** Below the 2^24.5 records of 16 KiB that RFC 8446, section 5.5, allows one AES-GCM key. */
+    long MAX_BYTES_PER_KEY = 1L << 38;
+
     /** Receives a stream's input. */
     interface Receiver {
         /** Handles the next decrypted bytes, which are valid only during the call. An exception closes the stream. */
@@ -24,7 +27,7 @@ public interface TlsStream {
         return false;
     }
 
-    /** Encrypts and transmits. Never blocks; ignored once the stream is closed. */
+    /** Encrypts and transmits. Never blocks; ignored once the stream is closed. Closes it at {@link #MAX_BYTES_PER_KEY}. */
     void writeBytes(DirectBuffer buffer, int offset, int length);
 
     /** Ignores further input and closes the connection. Queued bytes are lost. Idempotent. */

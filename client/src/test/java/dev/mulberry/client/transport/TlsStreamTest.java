@@ -101,6 +101,19 @@ class TlsStreamTest {
     }
 
     @Test
+    void closesInsteadOfExceedingItsKeysUsageLimit() throws Exception {
+        streamLoop
+                .submit(() -> ((KeyLimitedStream) stream).setRemainingKeyBytes(1500))
+                .get();
+
+        writeToStream(createBytes(1000));
+        writeToStream(createBytes(1000));
+
+        assertThat(peer.getInputStream().readAllBytes()).hasSize(1000);
+        assertThat(closeCause.get()).isEmpty();
+    }
+
+    @Test
     void queuesOutputInOrderUntilThePeerReads() throws Exception {
         byte[] bytes = createBytes(32 << 20);
 
