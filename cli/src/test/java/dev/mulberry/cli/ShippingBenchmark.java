@@ -1,10 +1,6 @@
 package dev.mulberry.cli;
 
-import dev.mulberry.client.model.Amend;
-import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
-import dev.mulberry.client.model.Order;
-import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.event.Event;
@@ -24,7 +20,8 @@ import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.Operator;
 import dev.mulberry.testbed.market.Request;
-import dev.mulberry.testbed.market.Terms;
+import dev.mulberry.testbed.record.RequestTable;
+import dev.mulberry.testbed.venue.ClientRequests;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;
 import dev.mulberry.testbed.workload.WorkloadKind;
@@ -49,6 +46,7 @@ final class ShippingBenchmark {
     private static final Population POPULATION = Population.create(3, 300, 6000);
 
     private final Scheduler scheduler = new Scheduler(1);
+    private final RequestTable requests = new RequestTable();
     private final Map<String, Long> counts = new TreeMap<>();
     private final Map<List<Integer>, Long> lastWriteNanosByConnection = new HashMap<>();
     private final Histogram confirmationNanos = new Histogram(3);
@@ -181,34 +179,10 @@ final class ShippingBenchmark {
         }
 
         void sendRequest(Request request) {
-            long id = request.requestId();
-            Terms terms = request.terms();
             Instrument instrument = new Instrument(request.instrument(), "BOND", request.instrument() % 64);
-            sentNanosByRequestId.put(id, scheduler.getNowNanos());
-            driver.sendRequest(
-                    switch (terms.action()) {
-                        case POST ->
-                            new Post(
-                                    id,
-                                    instrument,
-                                    terms.side(),
-                                    terms.price(),
-                                    terms.quantity(),
-                                    terms.minQuantity(),
-                                    0);
-                        case AMEND -> new Amend(id, instrument, terms.targetId(), terms.price(), terms.quantity());
-                        case ORDER ->
-                            new Order(
-                                    id,
-                                    instrument,
-                                    terms.side(),
-                                    terms.price(),
-                                    terms.quantity(),
-                                    terms.minQuantity(),
-                                    terms.timeInForce(),
-                                    250);
-                        case CANCEL -> new Cancel(id, instrument, terms.targetId());
-                    });
+            sentNanosByRequestId.put(request.requestId(), scheduler.getNowNanos());
+            requests.appendRequest(request);
+            driver.sendRequest(ClientRequests.createRequest(requests, requests.getCount() - 1, instrument, 0));
         }
 
         @Override

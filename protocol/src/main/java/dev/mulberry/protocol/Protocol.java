@@ -34,6 +34,11 @@ public final class Protocol {
 
     private Protocol() {}
 
+    /** Returns whether {@code shardMask}, which has one bit for each shard id, includes {@code shard}. */
+    public static boolean hasShard(long shardMask, int shard) {
+        return (shardMask & (1L << shard)) != 0;
+    }
+
     public static BooleanType encodeBoolean(boolean value) {
         return value ? BooleanType.TRUE : BooleanType.FALSE;
     }

@@ -21,6 +21,7 @@ final class ClusterFileWatcher implements PeerDirectory {
     private final int localNodeId;
     private volatile ClusterConfiguration cluster;
     private long modificationTimeMillis;
+    private long hashModificationTimeMillis;
 
     ClusterFileWatcher(ClusterConfiguration cluster, int localNodeId) {
         this.cluster = cluster;
@@ -62,12 +63,19 @@ final class ClusterFileWatcher implements PeerDirectory {
         return changed;
     }
 
-    /** Returns the hash of the operator's secret, or nothing while its file is missing or partly written. */
-    Optional<SecretHash> readOperatorHash() {
+    /** Returns the hash of the operator's secret, or nothing while its file is unmodified, missing or partly written. */
+    Optional<SecretHash> reloadOperatorHash() {
+        long timeMillis = cluster.getOperatorHashFile().toFile().lastModified();
+        if (timeMillis == hashModificationTimeMillis) {
+            return Optional.empty();
+        }
         try {
-            return Optional.of(cluster.readOperatorHash())
-                    .filter(SHA_256.asMatchPredicate())
-                    .map(SecretHash::new);
+            String hash = cluster.readOperatorHash();
+            if (!SHA_256.matcher(hash).matches()) {
+                return Optional.empty();
+            }
+            hashModificationTimeMillis = timeMillis;
+            return Optional.of(new SecretHash(hash));
         } catch (ConfigurationException e) {
             return Optional.empty();
         }

@@ -36,6 +36,7 @@ public final class NodeServer {
                 config.nodeId(),
                 new LoopCounts(
                         config.settings().shardLoopCount(), config.settings().gatewayLoopCount()),
+                config.settings().backgroundApply(),
                 environment.timeSource(),
                 Sockets.createIoHandlerFactory(),
                 environment.failureHandler());

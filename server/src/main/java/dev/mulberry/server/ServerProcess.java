@@ -155,11 +155,10 @@ public final class ServerProcess {
     }
 
     private void checkNode(Node node, boolean warmingUp) {
-
         if (watcher.reloadFile()) {
             node.getContext().setTopology(watcher.getTopology());
         }
-        watcher.readOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
+        watcher.reloadOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
         Readiness current = warmingUp ? Readiness.notReady("warming up") : Readiness.evaluateNode(node);
         if (current.ready() != readiness.ready()) {
             LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());

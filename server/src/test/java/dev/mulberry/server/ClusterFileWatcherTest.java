@@ -30,6 +30,19 @@ class ClusterFileWatcherTest {
         assertThat(watcher.findPeerAddress(4)).isPresent();
     }
 
+    @Test
+    void reportsAnOperatorHashOnceAndOnlyWhenItIsComplete() throws IOException {
+        Path hashFile = ClusterConfiguration.read(file).getOperatorHashFile();
+        String hash = "ab".repeat(32);
+        Files.writeString(hashFile, hash.substring(0, 10));
+        assertThat(watcher.reloadOperatorHash()).isEmpty();
+
+        Files.writeString(hashFile, hash);
+
+        assertThat(watcher.reloadOperatorHash().orElseThrow().sha256()).isEqualTo(hash);
+        assertThat(watcher.reloadOperatorHash()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"not TOML", "cluster.shard_count = 8"})
     void keepsThePreviousNodesIfTheFileCannotBeUsed(String firstLine) throws IOException {

@@ -38,7 +38,7 @@ final class Cursors {
     }
 
     boolean isStarted(int shard) {
-        return (startedShardMask & (1L << shard)) != 0;
+        return Protocol.hasShard(startedShardMask, shard);
     }
 
     boolean isDelivered(int shard, int origin, long position) {

@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +29,6 @@ public record LeaderRoute(int addressIndex, long shardMask) {
     }
 
     public boolean hasShard(int shard) {
-        return (shardMask & (1L << shard)) != 0;
+        return Protocol.hasShard(shardMask, shard);
     }
 }

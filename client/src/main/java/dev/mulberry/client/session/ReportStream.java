@@ -91,7 +91,7 @@ final class ReportStream {
     }
 
     private boolean isSelected(int shard) {
-        return (shardMask & (1L << shard)) != 0;
+        return Protocol.hasShard(shardMask, shard);
     }
 
     /** Records the current report and returns whether the listener has yet to see it. */

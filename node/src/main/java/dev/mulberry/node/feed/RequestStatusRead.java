@@ -83,9 +83,12 @@ final class RequestStatusRead {
     }
 
     private boolean trySendAdjacentAnswer(int site, HistoryPage page) {
-        for (int row = 0;
-                row < page.getEventCount() && addReports(history.copyEvent(site, page.getEvent(row)));
-                row++) {
+        for (int row = 0; row < page.getEventCount(); row++) {
+            LoggedEvent logged = history.copyEvent(site, page.getEvent(row));
+            if (!belongsToAnswer(logged.decodeInto(event))) {
+                break;
+            }
+            addReports(logged, event);
             if (ReportWriter.isTerminal(event)) {
                 step.sendLast(reports);
                 return true;
@@ -118,7 +121,9 @@ final class RequestStatusRead {
         }
         int eventCount = 0;
         while (eventCount < page.events().size() && reports.getLength() < MAX_REPORT_BYTES) {
-            if (addReports(page.events().get(eventCount++)) && duplicate && ReportWriter.isTerminal(event)) {
+            LoggedEvent logged = page.events().get(eventCount++);
+            addReports(logged, logged.decodeInto(event));
+            if (duplicate && ReportWriter.isTerminal(event)) {
                 step.sendLast(reports);
                 return;
             }
@@ -127,14 +132,8 @@ final class RequestStatusRead {
         step.sendPart(duplicate ? reports : wrapReports(examined), examined.endReached(), examined.next());
     }
 
-    /** Decodes {@code logged} into {@link #event}, and returns whether it belongs to the answer. */
-    private boolean addReports(LoggedEvent logged) {
-        logged.decodeInto(event);
-        boolean matches = belongsToAnswer(event);
-        if (matches) {
-            reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), event);
-        }
-        return matches;
+    private void addReports(LoggedEvent logged, Event decoded) {
+        reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), decoded);
     }
 
     private boolean belongsToAnswer(Event candidate) {

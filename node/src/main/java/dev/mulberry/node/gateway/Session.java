@@ -9,6 +9,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.NodeReadyEncoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -152,7 +153,7 @@ final class Session {
     }
 
     boolean hasShard(int shardId) {
-        return (shardMask & (1L << shardId)) != 0;
+        return Protocol.hasShard(shardMask, shardId);
     }
 
     /** Tells a standby connection, once, that its session may move here. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** The load that replicas, or leaderships, will put on each node once the moves planned so far have finished. */
@@ -51,14 +52,11 @@ final class LoadTable {
      * that share its loop.
      */
     Optional<Move> pickMove(Stream<Move> candidates, double tolerance) {
-        double margin = computeMargin(tolerance);
-        return candidates
-                .filter(move -> move.group().isShard()
-                        && getDifference(move) > move.group().load() + margin)
-                .max(Comparator.comparingDouble(this::getDifference)
-                        .thenComparingDouble(
-                                move -> loadsByLoop.getOrDefault(getLoop(move.group(), move.sourceId()), 0.0))
-                        .thenComparingDouble(move -> -move.group().load()));
+        return pickWidestMove(
+                candidates,
+                computeMargin(tolerance),
+                this::getDifference,
+                move -> getLoopLoad(move.group(), move.sourceId()));
     }
 
     /**
@@ -69,11 +67,19 @@ final class LoadTable {
         double margin = Math.min(
                 computeMargin(tolerance),
                 MAX_LOOP_MARGIN_GROUP_COUNT * totalLoad / site.groups().size());
+        return pickWidestMove(candidates, margin, this::getLoopDifference, this::getDifference);
+    }
+
+    private static Optional<Move> pickWidestMove(
+            Stream<Move> candidates,
+            double margin,
+            ToDoubleFunction<Move> difference,
+            ToDoubleFunction<Move> tieBreaker) {
         return candidates
                 .filter(move -> move.group().isShard()
-                        && getLoopDifference(move) > move.group().load() + margin)
-                .max(Comparator.comparingDouble(this::getLoopDifference)
-                        .thenComparingDouble(this::getDifference)
+                        && difference.applyAsDouble(move) > move.group().load() + margin)
+                .max(Comparator.comparingDouble(difference)
+                        .thenComparingDouble(tieBreaker)
                         .thenComparingDouble(move -> -move.group().load()));
     }
 
@@ -84,8 +90,11 @@ final class LoadTable {
     }
 
     private double getLoopDifference(Move move) {
-        return loadsByLoop.getOrDefault(getLoop(move.group(), move.sourceId()), 0.0)
-                - loadsByLoop.getOrDefault(getLoop(move.group(), move.targetId()), 0.0);
+        return getLoopLoad(move.group(), move.sourceId()) - getLoopLoad(move.group(), move.targetId());
+    }
+
+    private double getLoopLoad(GroupView group, int nodeId) {
+        return loadsByLoop.getOrDefault(getLoop(group, nodeId), 0.0);
     }
 
     private double getDifference(Move move) {

@@ -4,6 +4,7 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.storage.BackgroundExecutor;
@@ -19,6 +20,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
@@ -77,7 +79,12 @@ public final class LoopThread implements LoopContext, Transport {
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
 
-    LoopThread(int address, LoopGroup group, TimeSource timeSource, IoHandlerFactory ioHandlerFactory) {
+    LoopThread(
+            int address,
+            LoopGroup group,
+            boolean backgroundApply,
+            TimeSource timeSource,
+            IoHandlerFactory ioHandlerFactory) {
         this.address = address;
         this.group = group;
         this.timeSource = timeSource;
@@ -90,12 +97,13 @@ public final class LoopThread implements LoopContext, Transport {
                 return !wakeRequested;
             }
         };
-        backgroundQueue =
-                new BackgroundQueue(name + "-io", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
-        applyQueue =
-                new BackgroundQueue(name + "-apply", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
-        snapshotQueue = new BackgroundQueue(
-                name + "-snapshot", timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
+        Function<String, BackgroundQueue> startQueue = suffix ->
+                new BackgroundQueue(name + suffix, timeSource::getMonotonicNanos, this::execute, this::stopOnFailure);
+        backgroundQueue = startQueue.apply("-io");
+        // A loop without such work starts no thread for it.
+        LoopRole role = Address.getRole(address);
+        applyQueue = backgroundApply && role == LoopRole.SHARD ? startQueue.apply("-apply") : backgroundQueue;
+        snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
     }
 
     @Override

@@ -66,7 +66,12 @@ final class RecordingNode implements PeerDirectory {
         nodeId = cluster.getNode(name).nodeId();
         topology = cluster.topology();
         loops = new LoopGroup(
-                nodeId, loopCounts, new SystemTimeSource(), Sockets.createIoHandlerFactory(), failures::add);
+                nodeId,
+                loopCounts,
+                /* backgroundApply= */ false,
+                new SystemTimeSource(),
+                Sockets.createIoHandlerFactory(),
+                failures::add);
         NodeTls tls = NodeTls.read(cluster, cluster.getNode(name));
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         identityGuard = createIdentityGuard(nodeId, topology, identity);

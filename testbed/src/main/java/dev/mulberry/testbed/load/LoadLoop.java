@@ -1,10 +1,6 @@
 package dev.mulberry.testbed.load;
 
 import dev.mulberry.client.Session;
-import dev.mulberry.client.model.Amend;
-import dev.mulberry.client.model.Cancel;
-import dev.mulberry.client.model.Order;
-import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.protocol.Instrument;
@@ -13,6 +9,7 @@ import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
+import dev.mulberry.testbed.venue.ClientRequests;
 import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.VenueMapping;
 import java.util.Arrays;
@@ -214,34 +211,8 @@ final class LoadLoop {
     }
 
     private Request createRequest(int index) {
-        long requestId = mapping.toWireId(requests.getRequestId(index));
         Instrument instrument = mapping.getInstruments().get(requests.getInstrument(index));
-        long price = requests.getPrice(index);
-        long quantity = requests.getQuantity(index);
-        return switch (requests.getAction(index)) {
-            case ORDER ->
-                new Order(
-                        requestId,
-                        instrument,
-                        requests.getSide(index),
-                        price,
-                        quantity,
-                        requests.getMinQuantity(index),
-                        requests.getTimeInForce(index),
-                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
-            case POST ->
-                new Post(
-                        requestId,
-                        instrument,
-                        requests.getSide(index),
-                        price,
-                        quantity,
-                        requests.getMinQuantity(index),
-                        0);
-            case AMEND ->
-                new Amend(requestId, instrument, mapping.toWireId(requests.getTargetId(index)), price, quantity);
-            case CANCEL -> new Cancel(requestId, instrument, mapping.toWireId(requests.getTargetId(index)));
-        };
+        return ClientRequests.createRequest(requests, index, instrument, mapping.getRequestIdOffset());
     }
 
     private Session getSession(int requestIndex) {

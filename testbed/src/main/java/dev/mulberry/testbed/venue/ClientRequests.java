@@ -1,0 +1,45 @@
+package dev.mulberry.testbed.venue;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.testbed.record.RequestTable;
+
+/** Converts the rows of a {@link RequestTable} to requests of the client library. */
+public final class ClientRequests {
+    private ClientRequests() {}
+
+    public static Request createRequest(RequestTable requests, int index, Instrument instrument, long requestIdOffset) {
+        long requestId = requests.getRequestId(index) + requestIdOffset;
+        long price = requests.getPrice(index);
+        long quantity = requests.getQuantity(index);
+        return switch (requests.getAction(index)) {
+            case ORDER ->
+                new Order(
+                        requestId,
+                        instrument,
+                        requests.getSide(index),
+                        price,
+                        quantity,
+                        requests.getMinQuantity(index),
+                        requests.getTimeInForce(index),
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+            case POST ->
+                new Post(
+                        requestId,
+                        instrument,
+                        requests.getSide(index),
+                        price,
+                        quantity,
+                        requests.getMinQuantity(index),
+                        0);
+            case AMEND ->
+                new Amend(requestId, instrument, requests.getTargetId(index) + requestIdOffset, price, quantity);
+            case CANCEL -> new Cancel(requestId, instrument, requests.getTargetId(index) + requestIdOffset);
+        };
+    }
+}
