@@ -67,8 +67,9 @@ public final class CsvFile {
         try {
             handler.accept(new CsvRow(header, record.getFields()));
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    file + " line " + record.getStartingLineNumber() + ": " + e.getMessage(), e);
+            // The message quotes a field, whose control characters must not reach a terminal.
+            String message = String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", "<control character>");
+            throw new IllegalArgumentException(file + " line " + record.getStartingLineNumber() + ": " + message, e);
         }
     }
 

@@ -10,6 +10,7 @@ public final class CsvRow {
     /** Three zeros after the mark are excluded, because {@code 1.000} may mean one thousand. */
     private static final Pattern INTEGER_WITH_ZERO_FRACTION = Pattern.compile("([+-]?\\d{1,18})[.,]0{1,2}");
 
+    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[+-]?\\d([.,]\\d+)?[eE]\\+?(0?\\d|1[0-7])");
     private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9]\\d{0,2},\\d{3}");
 
     private final CsvFile.Header header;
@@ -53,6 +54,9 @@ public final class CsvRow {
             if (matcher.matches()) {
                 return Long.parseLong(matcher.group(1));
             }
+            if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+                return parseScientificInteger(column, text);
+            }
             throw new IllegalArgumentException(
                     column + " '" + text + "' is not a 64-bit integer without thousands separators", e);
         }
@@ -90,5 +94,15 @@ public final class CsvRow {
 
     static String stripField(String field) {
         return field.replace('\u00a0', ' ').strip();
+    }
+
+    /** A spreadsheet rounds 123456789012 to 1.23457E+11, so every digit must be present. */
+    private static long parseScientificInteger(String column, String text) {
+        BigDecimal value = new BigDecimal(text.replace(',', '.'));
+        if (value.scale() < 0 || value.stripTrailingZeros().scale() > 0) {
+            throw new IllegalArgumentException(
+                    column + " '" + text + "' is rounded or fractional; write all digits of the integer");
+        }
+        return value.longValueExact();
     }
 }

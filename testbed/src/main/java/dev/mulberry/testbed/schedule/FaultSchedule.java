@@ -39,8 +39,10 @@ public record FaultSchedule(List<TimedFault> faults) {
                 throw new IllegalArgumentException(
                         "time_ms " + timeMillis + " is more than a day from the open, which is 0");
             }
-            Fault fault =
-                    Fault.parse(row.getRequiredText("fault"), row.getRequiredText("target"), row.getText("value"));
+            Fault fault = Fault.parse(
+                    row.getRequiredText("fault"),
+                    row.getRequiredText("target"),
+                    row.hasValue("value") ? Long.toString(row.getLong("value")) : "");
             cluster.validateFault(fault);
             faults.add(new TimedFault(timeMillis, fault));
         });

@@ -38,6 +38,12 @@ class CsvFileTest {
     }
 
     @Test
+    void readsAnIntegerInScientificNotationThatHasAllItsDigits() throws IOException {
+        assertThat(readRows("lot_size,price\n5.000E+03,1.5\n".getBytes(StandardCharsets.UTF_8)))
+                .containsExactly("5000 at 1.5");
+    }
+
+    @Test
     void readsUtf16WithAByteOrderMark() throws IOException {
         assertThat(readRows("lot_size\tprice\n10\t1.5\n".getBytes(StandardCharsets.UTF_16)))
                 .containsExactly("10 at 1.5");
@@ -49,6 +55,8 @@ class CsvFileTest {
             lot_size,price,price | 1,2,3      | more than one column named price
             lot_size,price       | 1.000,2    | line 2: lot_size '1.000' is not a 64-bit integer
             lot_size,price       | 1,"99,875" | line 2: price '99,875' is ambiguous
+            lot_size,price       | 1.2E+11,2  | is rounded or fractional
+            lot_size,price       | 1\b2,2     | 1<control character>2
             lot_size,price       | 1,99,875   | line 2: the row has 3 fields
             lot_size,price       | 1          | line 2: price is empty
             """)
