@@ -213,6 +213,10 @@ public final class RaftGroup {
         return state.persistent.getTerm();
     }
 
+    public long getLastIndex() {
+        return state.log.getLastIndex();
+    }
+
     public long getCommitIndex() {
         return state.log.getCommitIndex();
     }

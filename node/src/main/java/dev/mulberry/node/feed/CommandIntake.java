@@ -47,7 +47,7 @@ final class CommandIntake {
             senders.add(sender);
             accountIds.addLong(command.accountId());
             requestIds.addLong(command.requestId());
-            shard.propose(commandBytes, 0, commandBytes.capacity());
+            shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.BatchWriter;
-import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.FrameWriterPool;
@@ -14,7 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
@@ -23,9 +21,7 @@ final class GatewayContext {
     private static final int MIN_PAUSE_THRESHOLD_BYTES = 4096;
 
     private final WriteScheduler writeScheduler;
-    /** Bounded by the number of accounts. Entries stay, so that reconnecting does not reset a rate limit. */
-    private final Int2ObjectHashMap<AccountState> accountsById = new Int2ObjectHashMap<>();
-
+    private final SubscriberTable subscribers = new SubscriberTable();
     private final Map<Reason, LongAdder> rejectionCounters = new EnumMap<>(Reason.class);
     private final RequestRejectedEncoder rejectedEncoder = new RequestRejectedEncoder();
     private final FrameWriterPool writerPool = new FrameWriterPool();
@@ -58,13 +54,13 @@ final class GatewayContext {
 
     void addSubscribedSession(Session session) {
         subscribedSessions.add(session);
-        getAccountState(session.getReportAccountId()).getSubscribers().add(session);
+        subscribers.addSession(session);
         updatePauseThreshold();
     }
 
     void removeSubscribedSession(Session session) {
         subscribedSessions.remove(session);
-        getAccountState(session.getReportAccountId()).getSubscribers().remove(session);
+        subscribers.removeSession(session);
         updatePauseThreshold();
     }
 
@@ -121,14 +117,8 @@ final class GatewayContext {
         return loop.getTransport().send(loop.getAddress(), destination, message.getBuffer(), 0, message.getLength());
     }
 
-    /** Returns the state of an account or, for {@link ReportWriter#ALL_ACCOUNTS}, of the drop copies. */
-    AccountState getAccountState(int accountId) {
-        AccountState state = accountsById.get(accountId);
-        if (state == null) {
-            state = new AccountState(node.getRateLimiter(accountId));
-            accountsById.put(accountId, state);
-        }
-        return state;
+    SubscriberTable getSubscribers() {
+        return subscribers;
     }
 
     void rejectRequest(Session session, long requestId, Rejection rejection) {

@@ -33,7 +33,7 @@ final class ReportDispatcher {
     private final ReportWriter reportWriter;
     private final ReplayScheduler replays;
     private final Confirmations confirmations;
-    private final AccountState dropCopies;
+    private final SubscriberTable subscribers;
 
     ReportDispatcher(GatewayContext context, int shardId, ShardProgress progress) {
         this.context = context;
@@ -43,7 +43,7 @@ final class ReportDispatcher {
         reportWriter = new ReportWriter(shardId, false);
         replays = new ReplayScheduler(progress.getCursor());
         confirmations = new Confirmations(context, shardId);
-        dropCopies = context.getAccountState(ReportWriter.ALL_ACCOUNTS);
+        subscribers = context.getSubscribers();
     }
 
     ReplayScheduler getReplays() {
@@ -158,18 +158,15 @@ final class ReportDispatcher {
         if (event.getAccountId() == Event.NO_ID) {
             return;
         }
-        dispatchToAccount(context.getAccountState(event.getAccountId()), origin, position, replayGroup);
+        dispatchToAccount(event.getAccountId(), origin, position, replayGroup);
         if (event.getPostingAccountId() != Event.NO_ID) {
-            dispatchToAccount(context.getAccountState(event.getPostingAccountId()), origin, position, replayGroup);
+            dispatchToAccount(event.getPostingAccountId(), origin, position, replayGroup);
         }
-        dispatchToAccount(dropCopies, origin, position, replayGroup);
+        dispatchToAccount(ReportWriter.ALL_ACCOUNTS, origin, position, replayGroup);
     }
 
-    private void dispatchToAccount(
-            AccountState account, int origin, long position, @Nullable Set<ReportStream> replayGroup) {
-        List<Session> sessions = account.getSubscribers();
-        for (int i = 0; i < sessions.size(); i++) {
-            Session session = sessions.get(i);
+    private void dispatchToAccount(int accountId, int origin, long position, @Nullable Set<ReportStream> replayGroup) {
+        for (Session session : subscribers.getSessions(accountId)) {
             ReportStream stream = session.getStream(shardId);
             boolean recipient =
                     replayGroup == null ? stream.state == ReportStream.State.LIVE : replayGroup.contains(stream);

@@ -218,8 +218,7 @@ final class RequestHandler {
         }
         Account account = session.getAccount();
         if (account.maxRequestsPerSecond() != Account.UNLIMITED
-                && !context.getAccountState(account.id())
-                        .tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
+                && !session.getRateLimiter().tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
             return RATE_LIMIT;
         }
         return channels.get(shardId).admitsOrder() ? null : AdmissionControl.OVERLOADED;

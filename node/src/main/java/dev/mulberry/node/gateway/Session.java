@@ -4,6 +4,7 @@ import dev.mulberry.node.control.Account;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.RateLimiter;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogClosedEncoder;
@@ -56,6 +57,7 @@ final class Session {
     private long lastReceiveNanos;
     private long inputBacklogSinceNanos = Loop.NO_DEADLINE;
     private @Nullable Account account;
+    private @Nullable RateLimiter rateLimiter;
     private ReportStream[] streams = new ReportStream[0];
     private long shardMask = -1;
     private boolean readinessSent;
@@ -82,6 +84,12 @@ final class Session {
     void setAccount(Account account) {
         this.account = account;
         dealer = account.role() == AccountRole.DEALER;
+        rateLimiter = context.getNode().getRateLimiter(account.id());
+    }
+
+    /** Returns the limiter that the account's sessions on this node share. */
+    RateLimiter getRateLimiter() {
+        return Objects.requireNonNull(rateLimiter, "the session is not authenticated");
     }
 
     boolean isDealer() {

@@ -121,7 +121,7 @@ final class SessionRegistry {
             session.logOut(Reason.NOT_PERMITTED, "dropCopy is for operators, and cancelOnDisconnectMillis for others");
         } else if (disconnectTimeoutMillis < 0) {
             session.logOut(Reason.INVALID_ARGUMENT, "cancelOnDisconnectMillis must not be negative");
-        } else if (context.getAccountState(accountId).getSubscribers().size() >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
+        } else if (context.getSubscribers().getSessions(accountId).length >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
             session.logOut(
                     Reason.OVERLOADED, "the account already has " + MAX_SUBSCRIBERS_PER_ACCOUNT + " sessions here");
         } else {

@@ -108,13 +108,12 @@ final class ShardChannel {
         context.requestChannelPoll(shardId);
     }
 
-    /** Ends the stream of a session that its {@link AccountState} no longer lists. */
+    /** Ends the stream of a session that the {@link SubscriberTable} no longer lists. */
     void removeSession(Session session) {
         reports.getConfirmations().onSessionClosed(session.getStream(shardId));
         writePresence(session);
         int accountId = session.getReportAccountId();
-        if (isEstablished()
-                && context.getAccountState(accountId).getSubscribers().isEmpty()) {
+        if (isEstablished() && context.getSubscribers().getSessions(accountId).length == 0) {
             batch.endMessage(batch.beginMessage(new RemoveAccountEncoder()).accountId(accountId));
         }
         context.requestChannelPoll(shardId);
@@ -235,7 +234,7 @@ final class ShardChannel {
             int accountId = session.getReportAccountId();
             batch.endMessage(batch.beginMessage(new PresenceEncoder())
                     .accountId(accountId)
-                    .timeoutMillis(context.getAccountState(accountId).getDisconnectTimeoutMillis()));
+                    .timeoutMillis(context.getSubscribers().getDisconnectTimeoutMillis(accountId)));
         }
     }
 

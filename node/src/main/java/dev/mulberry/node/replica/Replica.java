@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
     static final long TRANSFER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A follower with more than this left to apply no longer waits for the {@link DeferredApplier}. */
-    private static final int MAX_DEFERRED_BYTES = 512 * 1024;
+    /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
+    private static final int MAX_ROUND_BYTES = 192 * 1024;
+    /** A replica with more than this left to apply bypasses the scheduler's budget. */
+    private static final int MAX_DEFERRED_BYTES = 1024 * 1024;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -56,6 +59,9 @@ public final class Replica {
     private final boolean appliesInBackground;
     private final TransferServer transferServer;
     private final RaftGroup raftGroup;
+    /** The log indexes of this leader's unapplied entries that a client awaits. */
+    private final LongArrayQueue awaitedIndexes = new LongArrayQueue();
+
     private @Nullable SnapshotFetcher fetcher;
     private boolean leader;
     private boolean applyDeferred;
@@ -199,7 +205,7 @@ public final class Replica {
         int leaderId = raftGroup.getLeaderId();
         boolean following = leaderId != RaftGroup.NO_NODE && leaderId != node.getNodeId();
         boolean inBackground = appliesInBackground && backgroundApplier.isKeepingUp(nowNanos) && following;
-        applyDeferred = following && !appliesInBackground && raftGroup.getUnappliedBytes() < maxDeferredBytes;
+        applyDeferred = (following ? !appliesInBackground : leader) && raftGroup.getUnappliedBytes() < maxDeferredBytes;
         raftGroup.setApplyPaused(inBackground || applyDeferred);
         long raftDeadlineNanos = raftGroup.poll(nowNanos);
         long deadlineNanos = history.poll(nowNanos);
@@ -224,10 +230,32 @@ public final class Replica {
                 requestPoll();
             }
         }
+        if (applyDeferred
+                && raftGroup.getAppliedIndex() < raftGroup.getCommitIndex()
+                && (!following || raftGroup.getUnappliedBytes() > MAX_ROUND_BYTES)) {
+            host.getApplyScheduler().scheduleReplica(indexInHost, hasAwaitedEntry());
+        }
         return Math.min(deadlineNanos, raftDeadlineNanos);
     }
 
-    /** Applies a follower's committed entries, and returns how much of {@code budgetBytes} that used. */
+    /** Declares that a client awaits the entry that was just proposed, which is therefore applied before other work. */
+    public void markLastEntryAwaited() {
+        removeAppliedIndexes();
+        awaitedIndexes.addLong(raftGroup.getLastIndex());
+    }
+
+    private boolean hasAwaitedEntry() {
+        removeAppliedIndexes();
+        return !awaitedIndexes.isEmpty() && awaitedIndexes.peekLong() <= raftGroup.getCommitIndex();
+    }
+
+    private void removeAppliedIndexes() {
+        while (!awaitedIndexes.isEmpty() && awaitedIndexes.peekLong() <= raftGroup.getAppliedIndex()) {
+            awaitedIndexes.pollLong();
+        }
+    }
+
+    /** Applies committed entries, and returns how much of {@code budgetBytes} that used. */
     int applyDeferredEntries(int budgetBytes) {
         long previousAppliedBytes = appliedBytes;
         return applyDeferred && raftGroup.applyEntries(budgetBytes)
@@ -326,6 +354,7 @@ public final class Replica {
         if (serving != leader) {
             acquireStateMachine();
             leader = serving;
+            awaitedIndexes.clear();
             incrementCounter(serving ? "leaderships_gained" : "leaderships_lost");
             stateMachine.onLeadershipChanged(serving);
             publishStatus();

@@ -46,7 +46,7 @@ public final class ReplicaHost implements Loop {
 
     private final boolean[] awaitsDurability = new boolean[Topology.CONTROL_GROUP + 1];
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
-    private final DeferredApplier deferredApplier;
+    private final ApplyScheduler applyScheduler;
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
     private long durablePosition;
@@ -59,7 +59,8 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
-        this.deferredApplier = new DeferredApplier(replicas, loop.getTransport());
+        this.applyScheduler =
+                new ApplyScheduler(replicas, loop.getTransport(), index -> pollReplica(index, getNowNanos()));
         storage.registerHost(this);
     }
 
@@ -109,10 +110,15 @@ public final class ReplicaHost implements Loop {
             if (deadlinesNanos[index] <= nowNanos) {
                 pollReplica(index, nowNanos);
             }
-            deadlineNanos = Math.min(deadlineNanos, deadlinesNanos[index]);
         }
         getAppender().flush();
-        return Math.min(deadlineNanos, deferredApplier.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, applyScheduler.poll(nowNanos));
+        // Applied entries may have caused proposals.
+        getAppender().flush();
+        for (int index = 0; index < replicas.size(); index++) {
+            deadlineNanos = Math.min(deadlineNanos, deadlinesNanos[index]);
+        }
+        return deadlineNanos;
     }
 
     void attachLog(WriteAheadLog log) {
@@ -128,6 +134,10 @@ public final class ReplicaHost implements Loop {
     /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
     boolean hasTransferCapacity() {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
+    }
+
+    ApplyScheduler getApplyScheduler() {
+        return applyScheduler;
     }
 
     NodeContext getNodeContext() {

@@ -38,6 +38,7 @@ final class EntryProposer {
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
+    private boolean hasUnproposedRequest;
     private long shardTimeOffsetNanos;
     private long lastProposedShardTimeNanos;
     private long proposedBytes;
@@ -77,6 +78,11 @@ final class EntryProposer {
         unappliedBytes += entry.getLength() - previousLength;
     }
 
+    /** Declares that a client awaits the answer to the command that was just added. */
+    void markLastCommandAwaited() {
+        hasUnproposedRequest = true;
+    }
+
     void onEntryApplied(int entryLength) {
         unappliedBytes -= entryLength - EntryWriter.HEADER_BYTES;
         unappliedEntryCount--;
@@ -97,6 +103,7 @@ final class EntryProposer {
         if (entry.hasCommands()) {
             proposeEntry(entry);
         }
+        hasUnproposedRequest = false;
         boolean deadlineCovered = unappliedEntryCount > 0 && engineDeadlineNanos <= lastProposedShardTimeNanos;
         if (engineDeadlineNanos == ShardEngine.NO_DEADLINE || deadlineCovered) {
             return Loop.NO_DEADLINE;
@@ -136,6 +143,9 @@ final class EntryProposer {
         writer.writeHeader(clockGuard.readCheckedWallNanos(), lastProposedShardTimeNanos, originLogVerified);
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {
             unappliedEntryCount++;
+            if (hasUnproposedRequest) {
+                replica.markLastEntryAwaited();
+            }
         }
         writer.reset();
     }

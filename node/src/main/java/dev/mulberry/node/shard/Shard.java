@@ -37,6 +37,11 @@ public interface Shard {
      */
     void propose(DirectBuffer command, int offset, int length);
 
+    /** Like {@link #propose}, for a command whose answer a client awaits. The loop applies it before other shards' work. */
+    default void proposeRequest(DirectBuffer command, int offset, int length) {
+        propose(command, offset, length);
+    }
+
     /**
      * Returns the size of all commands that this replica has proposed. A command has been applied once this, less
      * {@link #getUnappliedBytes}, reaches the value that it had after the command was proposed.

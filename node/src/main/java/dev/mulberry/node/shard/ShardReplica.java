@@ -259,6 +259,12 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void proposeRequest(DirectBuffer command, int offset, int length) {
+        propose(command, offset, length);
+        proposer.markLastCommandAwaited();
+    }
+
+    @Override
     public long getProposedBytes() {
         return proposer.getProposedBytes();
     }

@@ -1,0 +1,113 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.Transport;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+/**
+ * Decides which committed entries one loop applies in each iteration, after Raft's messages have been sent.
+ *
+ * <p>An order waits for the end of a shard loop's iteration five times, so iterations must be short and equal. Entries
+ * that a client awaits are applied at once. What remains of a byte budget goes to the leaders' other entries, which
+ * arrive from the other sites in bursts, and then to followers. The budget grows with the backlog, so a busy loop keeps
+ * up. Followers are applied in rounds, one after another, so that each one's state is loaded into the cache once a round.
+ */
+final class ApplyScheduler {
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long BUDGET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int MIN_BUDGET_BYTES = 1024;
+    private static final int MAX_BUDGET_BYTES = 64 * 1024;
+    /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */
+    private static final double BACKLOG_UNIT_BYTES = 1 << 20;
+
+    private final List<Replica> replicas;
+    private final Transport transport;
+    private final IntConsumer replicaPoller;
+    private final BitSet awaitedIndexes = new BitSet();
+    private final BitSet dueIndexes = new BitSet();
+
+    private int budgetBytes = MIN_BUDGET_BYTES;
+    private long nextBudgetNanos;
+    private int lastDueIndex;
+    private long roundStartNanos;
+    private int roundIndex;
+
+    /** @param replicaPoller polls the replica of an index, which then sends the results of its entries */
+    ApplyScheduler(List<Replica> replicas, Transport transport, IntConsumer replicaPoller) {
+        this.replicas = replicas;
+        this.transport = transport;
+        this.replicaPoller = replicaPoller;
+    }
+
+    /** Schedules committed entries that must not wait for a round. The replica repeats this in each poll while any remain. */
+    void scheduleReplica(int replicaIndex, boolean awaited) {
+        (awaited ? awaitedIndexes : dueIndexes).set(replicaIndex);
+    }
+
+    /** Applies one iteration's entries, and returns the time of the next. */
+    long poll(long nowNanos) {
+        if (nowNanos >= nextBudgetNanos) {
+            nextBudgetNanos = nowNanos + BUDGET_INTERVAL_NANOS;
+            budgetBytes = computeBudgetBytes();
+        }
+        transport.flush();
+        int remainingBytes = budgetBytes;
+        for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
+            remainingBytes -= applyAndPoll(index, MAX_BUDGET_BYTES);
+        }
+        transport.flush();
+        // Awaited entries must not starve the others.
+        remainingBytes = Math.max(budgetBytes / 4, remainingBytes);
+        while (remainingBytes > 0 && !dueIndexes.isEmpty()) {
+            lastDueIndex = dueIndexes.nextSetBit(lastDueIndex + 1);
+            if (lastDueIndex >= 0) {
+                remainingBytes -= applyAndPoll(lastDueIndex, remainingBytes);
+            }
+        }
+        long roundDeadlineNanos = continueRound(remainingBytes, nowNanos);
+        return awaitedIndexes.isEmpty() && dueIndexes.isEmpty() ? roundDeadlineNanos : nowNanos;
+    }
+
+    private int computeBudgetBytes() {
+        double backlog = 0;
+        for (int index = 0; index < replicas.size(); index++) {
+            backlog += replicas.get(index).getRaftGroup().getUnappliedBytes() / BACKLOG_UNIT_BYTES;
+        }
+        return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
+    }
+
+    private int applyAndPoll(int index, int maxBytes) {
+        awaitedIndexes.clear(index);
+        dueIndexes.clear(index);
+        int appliedBytes = replicas.get(index).applyDeferredEntries(maxBytes);
+        replicaPoller.accept(index);
+        return appliedBytes;
+    }
+
+    private long continueRound(int maxBytes, long nowNanos) {
+        if (roundIndex == replicas.size()) {
+            if (nowNanos < getNextRoundNanos()) {
+                return getNextRoundNanos();
+            }
+            roundStartNanos = nowNanos;
+            roundIndex = 0;
+        }
+        for (int remainingBytes = maxBytes; roundIndex < replicas.size(); roundIndex++) {
+            Replica replica = replicas.get(roundIndex);
+            if (remainingBytes > 0 && !replica.isLeader()) {
+                remainingBytes -= replica.applyDeferredEntries(remainingBytes);
+            }
+            if (remainingBytes <= 0) {
+                return nowNanos;
+            }
+        }
+        return getNextRoundNanos();
+    }
+
+    private long getNextRoundNanos() {
+        return Loop.computeNextTick(roundStartNanos, ROUND_INTERVAL_NANOS);
+    }
+}
