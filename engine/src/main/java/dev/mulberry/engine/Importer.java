@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import org.agrona.collections.LongArrayList;
 import dev.mulberry.engine.command.ImportCommandDecoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
@@ -26,6 +27,10 @@ final class Importer {
 
     private final ImportCommandDecoder command = new ImportCommandDecoder();
     private final Event event = new Event();
+
+    /** The running hash at each new event of the batch that was last verified. */
+    private final LongArrayList runningHashes = new LongArrayList();
+
     private final ShardState state;
     private final OriginLogs logs;
     private final Membership membership;
@@ -77,6 +82,7 @@ final class Importer {
         long hashAtCursor = hash;
         int firstNewOffset = start;
         long knownCount = logs.getLastIndex(origin) - (command.firstIndex() - 1);
+        runningHashes.clear();
         for (int offset = start; offset < limit; knownCount--) {
             if (!EventCodec.hasValidHeader(buffer, offset, limit)) {
                 return ImportResult.CORRUPT;
@@ -87,6 +93,8 @@ final class Importer {
             if (knownCount > 0) {
                 hashAtCursor = hash;
                 firstNewOffset = offset;
+            } else {
+                runningHashes.addLong(hash);
             }
         }
         if (hash != command.lastHash()) {
@@ -101,7 +109,7 @@ final class Importer {
     }
 
     private ImportResult importEvents(int origin, DirectBuffer buffer, int start, int limit) {
-        for (int offset = start; offset < limit; offset += event.getLength()) {
+        for (int offset = start, count = 0; offset < limit; offset += event.getLength(), count++) {
             if (!EventCodec.decode(buffer, offset, limit, event)
                     || event.getTimestamp() <= logs.getLastTimestamp(origin)) {
                 return ImportResult.CORRUPT;
@@ -115,7 +123,7 @@ final class Importer {
                 return ImportResult.REFUSED;
             }
             int filledBook = orderQueue.findFilledBook(event);
-            log.importEvent(origin, event);
+            log.importEvent(origin, event, runningHashes.getLong(count));
             lifecycle.onImportedEvent(origin, event);
             orderQueue.onImportedEvent(origin, event, filledBook);
         }

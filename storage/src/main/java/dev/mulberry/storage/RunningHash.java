@@ -26,11 +26,21 @@ public final class RunningHash {
         for (; position + Long.BYTES <= end; position += Long.BYTES) {
             hash = mixWord(hash, buffer.getLong(position, ByteOrder.LITTLE_ENDIAN));
         }
-        long lastWord = 0;
-        for (; position < end; position++) {
-            lastWord = (lastWord << Byte.SIZE) | Byte.toUnsignedLong(buffer.getByte(position));
+        return mixWord(hash, readLastBytes(buffer, offset, length));
+    }
+
+    /** Returns the bytes that follow the last whole word, as a big-endian number. */
+    private static long readLastBytes(DirectBuffer buffer, int offset, int length) {
+        if (length >= Long.BYTES) {
+            // One load instead of a loop, whose varying length defeats branch prediction.
+            long mask = (1L << (length % Long.BYTES * Byte.SIZE)) - 1;
+            return buffer.getLong(offset + length - Long.BYTES, ByteOrder.BIG_ENDIAN) & mask;
         }
-        return mixWord(hash, lastWord);
+        long bytes = 0;
+        for (int index = 0; index < length; index++) {
+            bytes = (bytes << Byte.SIZE) | Byte.toUnsignedLong(buffer.getByte(offset + index));
+        }
+        return bytes;
     }
 
     private static long mixWord(long hash, long word) {

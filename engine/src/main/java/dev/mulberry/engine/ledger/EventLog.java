@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.storage.RunningHash;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.clock.HybridTimestamp;
@@ -91,8 +92,8 @@ public final class EventLog {
         if (clock.getWallNanos() == HybridTimestamp.UNSTAMPED || !originVerified) {
             throw new IllegalStateException("event appended in an unstamped or unverified entry: " + event);
         }
-        EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);
-        applyAndPublish(localSite, event);
+        int length = EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);
+        applyAndPublish(localSite, event, RunningHash.extend(logs.getRunningHash(localSite), encoding, 0, length));
     }
 
     /** Logs an IMPORTED event unless the last one is current. */
@@ -113,16 +114,16 @@ public final class EventLog {
     }
 
     /** Applies the next event of another origin, whose dependencies this site has. */
-    public void importEvent(int origin, Event event) {
+    public void importEvent(int origin, Event event, long runningHash) {
         clock.mergeTimestamp(event.getTimestamp());
         long urgency = event.getType() == EventType.IMPORTED ? ACKNOWLEDGE_BEFORE_NEXT_EVENT : ACKNOWLEDGE_NOW;
         acknowledgementUrgency.set(Math.max(acknowledgementUrgency.get(), urgency));
-        applyAndPublish(origin, event);
+        applyAndPublish(origin, event, runningHash);
     }
 
-    private void applyAndPublish(int origin, Event event) {
-        long index = logs.append(origin, event);
+    private void applyAndPublish(int origin, Event event, long runningHash) {
+        long index = logs.append(origin, event, runningHash);
         ledger.apply(origin, index, event);
-        listener.onEvent(origin, index, logs.getRunningHash(origin), event);
+        listener.onEvent(origin, index, runningHash, event);
     }
 }

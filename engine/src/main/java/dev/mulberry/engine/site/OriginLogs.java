@@ -72,10 +72,9 @@ public final class OriginLogs {
         return true;
     }
 
-    /** Extends a log by an encoded event and returns the event's index. */
-    public long append(int origin, Event event) {
-        long hash = RunningHash.extend(getRunningHash(origin), event.getBuffer(), event.getOffset(), event.getLength());
-        table.set(origin, RUNNING_HASH, hash);
+    /** Extends a log by an encoded event, which {@code runningHash} includes, and returns the event's index. */
+    public long append(int origin, Event event, long runningHash) {
+        table.set(origin, RUNNING_HASH, runningHash);
         table.set(origin, LAST_TIMESTAMP, event.getTimestamp());
         if (event.getType() == EventType.IMPORTED) {
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
