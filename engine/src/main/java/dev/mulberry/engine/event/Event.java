@@ -32,11 +32,15 @@ public final class Event {
     /** An item is a posting's account, request id and site, and a quantity. */
     static final int ITEM_WIDTH = 4;
 
-    private static final int FIELD_COUNT = EventField.values().length;
+    /** The slots after the fields carry the two varints of an encoding that are not fields. */
+    static final int WALL_LEAD_SLOT = EventField.values().length;
 
-    final long[] values = new long[FIELD_COUNT];
+    static final int ITEM_COUNT_SLOT = WALL_LEAD_SLOT + 1;
+
+    private static final long[] ZERO_VALUES = new long[ITEM_COUNT_SLOT + 1];
+
+    final long[] values = ZERO_VALUES.clone();
     final long[] items = new long[MAX_ITEM_COUNT * ITEM_WIDTH];
-    int itemCount;
 
     private EventType type = EventType.IMPORTED;
     private long timestamp;
@@ -48,8 +52,8 @@ public final class Event {
     /** Starts a new event with all fields 0 and no items. */
     public Event reset(EventType newType) {
         type = newType;
-        itemCount = 0;
-        Arrays.fill(values, 0);
+        // A few vector instructions, where Arrays.fill compiles to a loop.
+        System.arraycopy(ZERO_VALUES, 0, values, 0, ZERO_VALUES.length);
         return this;
     }
 
@@ -65,7 +69,7 @@ public final class Event {
     }
 
     public Event addItem(int accountId, long requestId, int postingSite, long quantity) {
-        int start = itemCount++ * ITEM_WIDTH;
+        int start = (int) values[ITEM_COUNT_SLOT]++ * ITEM_WIDTH;
         items[start] = accountId;
         items[start + 1] = requestId;
         items[start + 2] = postingSite;
@@ -131,7 +135,7 @@ public final class Event {
     }
 
     public int getItemCount() {
-        return itemCount;
+        return (int) values[ITEM_COUNT_SLOT];
     }
 
     public int getItemAccountId(int item) {
@@ -170,7 +174,7 @@ public final class Event {
         if (type.hasItems()) {
             fields.put(
                     "items",
-                    IntStream.range(0, itemCount).mapToObj(this::toItemMap).toList());
+                    IntStream.range(0, getItemCount()).mapToObj(this::toItemMap).toList());
         }
         return fields;
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.event;
 
+import java.util.stream.IntStream;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -33,6 +34,22 @@ public final class EventCodec {
 
     private static final long PAYLOAD_BITS = 0x7F7F7F7F7F7F7F7FL;
     private static final long CONTINUATION_BITS = ~PAYLOAD_BITS;
+
+    private static final int[] ITEM_SLOTS = IntStream.range(0, Event.ITEM_WIDTH).toArray();
+
+    /** For each type, the slots in {@link Event#values} of the varints that precede its items. */
+    private static final int[][] SLOTS_BY_CODE = new int[Byte.MAX_VALUE][];
+
+    static {
+        for (EventType type : EventType.values()) {
+            IntStream.Builder slots = IntStream.builder().add(Event.WALL_LEAD_SLOT);
+            type.getFields().forEach(field -> slots.add(field.getSlot()));
+            if (type.hasItems()) {
+                slots.add(Event.ITEM_COUNT_SLOT);
+            }
+            SLOTS_BY_CODE[type.getCode()] = slots.build().toArray();
+        }
+    }
 
     private EventCodec() {}
 
@@ -72,16 +89,13 @@ public final class EventCodec {
         EventType type = event.getType();
         buffer.putByte(offset + TYPE_OFFSET, type.getCode());
         buffer.putLong(offset + TIMESTAMP_OFFSET, event.getTimestamp(), ByteOrder.LITTLE_ENDIAN);
-        long wallLead = (event.getTimestamp() - event.getWallNanos()) >>> WALL_UNIT_BITS;
-        int position = writeVarint(buffer, offset + HEADER_BYTES, wallLead);
-        for (int slot : type.getSlots()) {
+        event.values[Event.WALL_LEAD_SLOT] = (event.getTimestamp() - event.getWallNanos()) >>> WALL_UNIT_BITS;
+        int position = offset + HEADER_BYTES;
+        for (int slot : SLOTS_BY_CODE[type.getCode()]) {
             position = writeVarint(buffer, position, event.values[slot]);
         }
-        if (type.hasItems()) {
-            position = writeVarint(buffer, position, event.itemCount);
-            for (int slot = 0; slot < event.itemCount * Event.ITEM_WIDTH; slot++) {
-                position = writeVarint(buffer, position, event.items[slot]);
-            }
+        for (int slot = 0; slot < event.getItemCount() * Event.ITEM_WIDTH; slot++) {
+            position = writeVarint(buffer, position, event.items[slot]);
         }
         int length = position - offset;
         buffer.putShort(offset, (short) ((FORMAT_VERSION << LENGTH_BITS) | length), ByteOrder.LITTLE_ENDIAN);
@@ -101,21 +115,14 @@ public final class EventCodec {
         }
         int end = offset + readLength(buffer, offset);
         long timestamp = readTimestamp(buffer, offset);
-        // items[0] is free until the items are read, and holds the two varints that are not fields.
-        int position = readVarint(buffer, offset + HEADER_BYTES, end, event.items, 0);
-        event.reset(type).setTime(timestamp, timestamp - (event.items[0] << WALL_UNIT_BITS));
-        for (int slot : type.getSlots()) {
-            position = readVarint(buffer, position, end, event.values, slot);
+        long[] values = event.reset(type).values;
+        int position = readVarints(buffer, offset + HEADER_BYTES, end, SLOTS_BY_CODE[type.getCode()], values, 0);
+        event.setTime(timestamp, timestamp - (values[Event.WALL_LEAD_SLOT] << WALL_UNIT_BITS));
+        if (Long.compareUnsigned(values[Event.ITEM_COUNT_SLOT], Event.MAX_ITEM_COUNT) > 0) {
+            return false;
         }
-        if (type.hasItems()) {
-            position = readVarint(buffer, position, end, event.items, 0);
-            if (event.items[0] < 0 || event.items[0] > Event.MAX_ITEM_COUNT) {
-                return false;
-            }
-            event.itemCount = (int) event.items[0];
-            for (int slot = 0; slot < event.itemCount * Event.ITEM_WIDTH; slot++) {
-                position = readVarint(buffer, position, end, event.items, slot);
-            }
+        for (int item = 0; item < event.getItemCount() && position != MALFORMED; item++) {
+            position = readVarints(buffer, position, end, ITEM_SLOTS, event.items, item * Event.ITEM_WIDTH);
         }
         event.setEncoding(buffer, offset, end - offset);
         return position == end;
@@ -129,6 +136,10 @@ public final class EventCodec {
             buffer.putLong(offset, Long.expand(value, PAYLOAD_BITS) | continuations, ByteOrder.LITTLE_ENDIAN);
             return offset + lastByte + 1;
         }
+        return writeVarintBytes(buffer, offset, value);
+    }
+
+    private static int writeVarintBytes(MutableDirectBuffer buffer, int offset, long value) {
         int position = offset;
         long remainingBits = value;
         while ((remainingBits & ~0x7FL) != 0) {
@@ -139,23 +150,46 @@ public final class EventCodec {
         return position + 1;
     }
 
-    /** Returns the offset after the varint, or {@link #MALFORMED}, which every later call returns too. */
-    private static int readVarint(DirectBuffer buffer, int offset, int end, long[] target, int slot) {
-        if (offset < end) {
-            // Near the event's end the word starts earlier, in the header at most, and is shifted.
-            int wordOffset = Math.min(offset, end - Long.BYTES);
-            long word = buffer.getLong(wordOffset, ByteOrder.LITTLE_ENDIAN);
-            int skippedBits = (offset - wordOffset) * Byte.SIZE;
-            long terminators = (~word & CONTINUATION_BITS) >>> skippedBits;
-            if (terminators != 0) {
-                target[slot] = Long.compress((word >>> skippedBits) & (terminators ^ (terminators - 1)), PAYLOAD_BITS);
-                return offset + (Long.numberOfTrailingZeros(terminators) >> 3) + 1;
+    /**
+     * Reads one varint into {@code target[base + slot]} for each slot. Their ends are found first, so that no read waits
+     * for the previous one.
+     *
+     * @return the offset after the last varint, or {@link #MALFORMED}
+     */
+    private static int readVarints(DirectBuffer buffer, int start, int end, int[] slots, long[] target, int base) {
+        long lastBytes = findLastBytes(buffer, start, Math.min(end, start + Long.SIZE));
+        int position = start;
+        for (int slot : slots) {
+            int next = start + Long.numberOfTrailingZeros(lastBytes) + 1;
+            int unusedBits = Long.SIZE - (next - position) * Byte.SIZE;
+            if (lastBytes != 0 && unusedBits >= 0) {
+                long word = buffer.getLong(next - Long.BYTES, ByteOrder.LITTLE_ENDIAN);
+                target[base + slot] = Long.compress(word >>> unusedBits, PAYLOAD_BITS);
+                position = next;
+            } else {
+                position = readVarintBytes(buffer, position, end, target, base + slot);
+                if (position == MALFORMED) {
+                    break;
+                }
             }
+            lastBytes &= lastBytes - 1;
         }
-        return readLongVarint(buffer, offset, end, target, slot);
+        return position;
     }
 
-    private static int readLongVarint(DirectBuffer buffer, int offset, int end, long[] target, int slot) {
+    /** Returns a bit for each byte of the range that ends a varint. The lowest word read may start in the header. */
+    private static long findLastBytes(DirectBuffer buffer, int start, int end) {
+        long lastBytes = 0;
+        int position = end;
+        while (position > start) {
+            position -= Long.BYTES;
+            long word = buffer.getLong(position, ByteOrder.LITTLE_ENDIAN);
+            lastBytes = (lastBytes << Long.BYTES) | Long.compress(~word, CONTINUATION_BITS);
+        }
+        return lastBytes >>> (start - position);
+    }
+
+    private static int readVarintBytes(DirectBuffer buffer, int offset, int end, long[] target, int slot) {
         long value = 0;
         for (int position = offset, shift = 0; position < end && shift < Long.SIZE; position++, shift += 7) {
             byte next = buffer.getByte(position);

@@ -189,23 +189,22 @@ public enum EventType {
     private final int code;
     private final long fieldMask;
 
-    @SuppressWarnings("ImmutableEnumChecker") // Never modified; the codec iterates over it for every event.
-    private final int[] slots;
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<EventField> fields;
 
     EventType(int code, EventField... fields) {
         this.code = code;
-        slots = Arrays.stream(fields).mapToInt(EventField::getSlot).toArray();
-        fieldMask = Arrays.stream(slots).mapToLong(slot -> 1L << slot).sum();
+        this.fields = List.of(fields);
+        fieldMask = Arrays.stream(fields).mapToLong(field -> 1L << field.getSlot()).sum();
     }
 
     public boolean hasField(EventField field) {
         return (fieldMask & (1L << field.getSlot())) != 0;
     }
 
-    /** Returns a new list of the fields in encoding order. */
+    /** Returns the fields in encoding order. */
     public List<EventField> getFields() {
-        EventField[] fields = EventField.values();
-        return Arrays.stream(slots).mapToObj(slot -> fields[slot]).toList();
+        return fields;
     }
 
     /** Returns whether a list of (posting, quantity) items follows the fields. */
@@ -219,9 +218,5 @@ public enum EventType {
 
     byte getCode() {
         return (byte) code;
-    }
-
-    int[] getSlots() {
-        return slots;
     }
 }
