@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -193,11 +194,14 @@ public final class Escrow {
     }
 
     void applyFill(int posting, int site, long quantity) {
-        moveBalance(posting, SHARES + site, FILLED, quantity);
-        if (postings.getMinQuantity(posting) > 0 || !verifyAndWeigh(posting)) {
-            verifyAndIndex(posting);
+        long[] page = table.getWritablePage(posting);
+        int offset = table.getOffset(posting);
+        moveBalance(posting, page, offset + Postings.BALANCES, SHARES + site, FILLED, quantity);
+        long remaining = verifyBalances(posting, page, offset + Postings.BALANCES);
+        if (page[offset + Postings.MIN_QUANTITY] == 0 && isOffered(page, offset, remaining)) {
+            postings.subtractFill(posting, site, quantity, site == localSite ? quantity : 0);
         } else {
-            postings.setWeights(posting, weights);
+            verifyAndIndex(posting);
         }
     }
 
@@ -285,25 +289,35 @@ public final class Escrow {
     /** Checks the equation, computes {@link #weights}, and returns whether the posting is offered. */
     private boolean verifyAndWeigh(int posting) {
         long[] page = table.getPage(posting);
-        int balances = table.getOffset(posting) + Postings.BALANCES;
-        long sum = 0;
-        for (int balance = FILLED; balance < LOCKED_SHARE; balance++) {
-            sum += page[balances + balance];
-        }
-        long spendable = page[balances + SHARES + localSite] - page[balances + LOCKED_SHARE];
-        if (sum != page[balances + ISSUED]
-                || spendable < 0
-                || page[balances + RESERVES + localSite] < page[balances + LOCKED_RESERVE]) {
-            throw createViolation(posting, "escrow equation does not hold");
-        }
-        long remaining = sum - page[balances + FILLED] - page[balances + RETIRED] - page[balances + IN_DOUBT];
-        boolean offered = remaining > 0 && !postings.hasAnyFlag(posting, Postings.FLAGS_NOT_TRADABLE);
+        int offset = table.getOffset(posting);
+        int balances = offset + Postings.BALANCES;
+        boolean offered = isOffered(page, offset, verifyBalances(posting, page, balances));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             weights[site] = offered ? page[balances + SHARES + site] + page[balances + RESERVES + site] : 0;
         }
+        long spendable = page[balances + SHARES + localSite] - page[balances + LOCKED_SHARE];
         weights[Postings.WEIGHT_TRADABLE] = offered && isValidFillSize(posting, spendable) ? spendable : 0;
         weights[Postings.WEIGHT_OFFERED] = offered ? 1 : 0;
         return offered;
+    }
+
+    /** Checks the equation of the balances that start at index {@code balances}, and returns the remaining quantity. */
+    private long verifyBalances(int posting, long[] page, int balances) {
+        long remaining = 0;
+        for (int balance = SHARES; balance < LOCKED_SHARE; balance++) {
+            remaining += page[balances + balance];
+        }
+        long spent = page[balances + FILLED] + page[balances + RETIRED] + page[balances + IN_DOUBT];
+        if (spent + remaining != page[balances + ISSUED]
+                || page[balances + SHARES + localSite] < page[balances + LOCKED_SHARE]
+                || page[balances + RESERVES + localSite] < page[balances + LOCKED_RESERVE]) {
+            throw createViolation(posting, "escrow equation does not hold");
+        }
+        return remaining;
+    }
+
+    private static boolean isOffered(long[] page, int offset, long remaining) {
+        return remaining > 0 && (Cells.getInt(page, offset, Postings.FLAGS) & Postings.FLAGS_NOT_TRADABLE) == 0;
     }
 
     private void issueQuantity(int posting, long quantity) {
@@ -312,8 +326,11 @@ public final class Escrow {
     }
 
     private void moveBalance(int posting, int source, int destination, long quantity) {
-        long[] page = table.getWritablePage(posting);
         int balances = table.getOffset(posting) + Postings.BALANCES;
+        moveBalance(posting, table.getWritablePage(posting), balances, source, destination, quantity);
+    }
+
+    private void moveBalance(int posting, long[] page, int balances, int source, int destination, long quantity) {
         page[balances + source] -= requireNonNegative(posting, quantity);
         requireNonNegative(posting, page[balances + source]);
         page[balances + destination] += quantity;

@@ -51,11 +51,11 @@ public final class Postings extends RequestRows {
     private static final int CLOSED_POSTINGS_PER_BUCKET = 2;
 
     private static final RowLayout LAYOUT = createLayout();
-    private static final int FLAGS = LAYOUT.addInt();
+    static final int FLAGS = LAYOUT.addInt();
     private static final int TREE_ENTRY = LAYOUT.addLong();
     private static final int LAST_AMEND_ID = LAYOUT.addLong();
     private static final int BOOK = LAYOUT.addInt();
-    private static final int MIN_QUANTITY = LAYOUT.addLong();
+    static final int MIN_QUANTITY = LAYOUT.addLong();
     static final int TRANSITION_COUNT = LAYOUT.addInt();
     static final int UNDECIDED_COUNT = LAYOUT.addInt();
     private static final int PREVIOUS_OF_ACCOUNT = LAYOUT.addInt();
@@ -262,6 +262,12 @@ public final class Postings extends RequestRows {
         } else {
             rematchIfMinimums(posting);
         }
+    }
+
+    /** Does what {@link #setWeights} would after a fill that leaves a posting without a minimum offered. */
+    void subtractFill(int posting, int site, long quantity, long tradableQuantity) {
+        treeWriter.subtractWeights(posting, site, quantity, WEIGHT_TRADABLE, tradableQuantity);
+        rematchIfMinimums(posting);
     }
 
     void addIssuedQuantity(int posting, long delta) {

@@ -92,6 +92,11 @@ public final class SumTreeWriter {
         return signs < 0;
     }
 
+    /** Reduces two weights of a row. */
+    public void subtractWeights(int row, int firstWeight, long firstAmount, int secondWeight, long secondAmount) {
+        nodes.subtractAlongPath(nodes.getLeafEntry(row), firstWeight, firstAmount, secondWeight, secondAmount);
+    }
+
     public void setThreshold(int row, long threshold) {
         updateThreshold(nodes.getLeafEntry(row), SumTrees.encodeThreshold(threshold));
     }

@@ -243,6 +243,23 @@ final class TreeNodes {
         }
     }
 
+    /** Like {@link #addAlongPath} for two weights, which is all that most fills change. */
+    void subtractAlongPath(int leafEntry, int firstWeight, long firstAmount, int secondWeight, long secondAmount) {
+        int entry = leafEntry;
+        while (true) {
+            long[] page = table.getWritablePage(entry);
+            int header = getOffset(getNode(entry));
+            page[getOffset(entry) + WEIGHTS + firstWeight] -= firstAmount;
+            page[getOffset(entry) + WEIGHTS + secondWeight] -= secondAmount;
+            if (isRoot(entry)) {
+                page[header + WEIGHTS + firstWeight] -= firstAmount;
+                page[header + WEIGHTS + secondWeight] -= secondAmount;
+                return;
+            }
+            entry = Cells.getInt(page, header, PARENT_ENTRY);
+        }
+    }
+
     /** Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense. */
     int addEntry(int node, int index) {
         int entry = node + Integer.numberOfTrailingZeros(~(table.getInt(node, USED_SLOTS) | 1));
