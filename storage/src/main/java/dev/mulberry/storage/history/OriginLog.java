@@ -24,6 +24,7 @@ public final class OriginLog {
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
     private final Runnable damageListener;
+    private EventBatch openBlock;
     private LogPosition startPosition;
     private long lastIndex;
     private long runningHash;
@@ -58,7 +59,6 @@ public final class OriginLog {
             throw new IllegalStateException(
                     "cannot append index " + event.getIndex() + ": lastIndex=" + lastIndex + " isClosed=" + isClosed);
         }
-        EventBatch openBlock = tail.getLast();
         openBlock.add(event);
         lastIndex = event.getIndex();
         runningHash = event.getRunningHash();
@@ -167,14 +167,14 @@ public final class OriginLog {
     }
 
     private void sealBlock() {
-        EventBatch block = tail.getLast();
+        EventBatch block = openBlock;
         if (block.getEventCount() == 0) {
             return;
         }
         unwrittenBlockCount++;
         executor.execute(() -> storedLog.appendBlock(block), this::onBlockWritten);
         boolean canReuseOldest = tail.size() >= settings.tailBlockCount() && tail.size() > unwrittenBlockCount;
-        EventBatch openBlock = canReuseOldest ? tail.removeFirst() : block.createSuccessor();
+        openBlock = canReuseOldest ? tail.removeFirst() : block.createSuccessor();
         openBlock.clear();
         tail.add(openBlock);
     }
@@ -190,6 +190,7 @@ public final class OriginLog {
         lastIndex = position.index();
         runningHash = position.runningHash();
         tail.clear();
-        tail.add(new EventBatch());
+        openBlock = new EventBatch();
+        tail.add(openBlock);
     }
 }
