@@ -65,7 +65,7 @@ final class EntryProcessor {
         this.listener = listener;
         log = new EventLog(state, listener);
         QuotaMover mover = new QuotaMover(state, log);
-        Policies policies = new Policies(state, mover);
+        Policies policies = new Policies(state, orders, mover);
         orderQueue = new OrderQueue(state, log, orders, policies, mover);
         lifecycle = new Lifecycle(state, log, orders, mover);
         intake = new RequestIntake(state, log, listener, policies, orders, orderQueue, lifecycle);

@@ -178,6 +178,9 @@ public final class PendingRequests extends RequestRows {
 
     /** Removes one request of {@code kind} and {@code owner} that {@code answer} ends, if there is one. */
     void removeAnswered(int kind, int owner, Event answer) {
+        if (kind == KIND_FORWARDED_AMEND && answer.get(EventField.FORWARDER) == 0) {
+            return;
+        }
         boolean anyPostingSite = !answer.getType().hasField(EventField.POSTING_SITE);
         for (int request = findFirstOfTarget(answer); request != NO_ROW; request = findNext(request)) {
             if (getKind(request) == kind

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.policy;
 
+import dev.mulberry.engine.matching.WaitingOrders;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -36,6 +37,7 @@ final class ForecastPolicy implements QuotaPolicy {
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
+    private final WaitingOrders orders;
     private final DemandForecast forecast;
     private final QuotaMover mover;
     private final int localSite;
@@ -43,11 +45,12 @@ final class ForecastPolicy implements QuotaPolicy {
     /** By book and recipient: the shard time before which no transfer may follow the last one. */
     private final Table nextTransferNanos;
 
-    ForecastPolicy(ShardState state, DemandForecast forecast, QuotaMover mover) {
+    ForecastPolicy(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
+        this.orders = orders;
         this.forecast = forecast;
         this.mover = mover;
         localSite = state.getLocalSite();
@@ -97,7 +100,8 @@ final class ForecastPolicy implements QuotaPolicy {
 
     /**
      * Pushes quota if the recipient holds much less than its part of the book. Only the peer with the
-     * larger surplus sends. Holdings include quota in flight, so a shortage is answered once.
+     * larger surplus sends, and not while one of its own orders is gathering. Holdings include quota in flight, so a
+     * shortage is answered once.
      */
     @Override
     public void onRemoteOrder(int book, int recipient) {
@@ -122,7 +126,7 @@ final class ForecastPolicy implements QuotaPolicy {
         double recipientFraction = recipientWeight / (recipientWeight + localWeight);
         long quantity = (long) ((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
         long nowNanos = state.clock().getShardTimeNanos();
-        if (quantity < minQuantity || computeGrantNanos(book, recipient, nowNanos) > nowNanos) {
+        if (quantity < minQuantity || computeGrantNanos(book, recipient, nowNanos) > nowNanos || orders.hasOrderWithTimer(book)) {
             return;
         }
         pushQuota(book, recipient, recipientFraction, quantity);

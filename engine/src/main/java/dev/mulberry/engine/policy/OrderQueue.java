@@ -158,9 +158,7 @@ public final class OrderQueue {
                         book,
                         site,
                         firstEvent.get(EventField.FILLED_QUANTITY) + firstEvent.get(EventField.REMAINING_QUANTITY));
-        if (orders.getCount() == 0 || !orders.hasOrderWithTimer(book)) {
-            policies.getCurrent().onRemoteOrder(book, site);
-        }
+        policies.getCurrent().onRemoteOrder(book, site);
     }
 
     private void reviewBook(int book) {

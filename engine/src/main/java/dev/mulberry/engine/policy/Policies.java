@@ -1,5 +1,6 @@
 package dev.mulberry.engine.policy;
 
+import dev.mulberry.engine.matching.WaitingOrders;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
@@ -13,10 +14,10 @@ public final class Policies {
     private final ForecastPolicy forecastPolicy;
     private final ShardState state;
 
-    public Policies(ShardState state, QuotaMover mover) {
+    public Policies(ShardState state, WaitingOrders orders, QuotaMover mover) {
         this.state = state;
         forecast = new DemandForecast(state);
-        forecastPolicy = new ForecastPolicy(state, forecast, mover);
+        forecastPolicy = new ForecastPolicy(state, orders, forecast, mover);
     }
 
     QuotaPolicy getCurrent() {
