@@ -26,6 +26,7 @@ public final class RecentTable {
     private final int capacity;
     private final int ringMask;
     private final int bucketMask;
+    private final int[] batchBuckets = new int[BATCH_SIZE];
 
     /** Creates a table whose {@code capacity} and {@code entriesPerBucket} are powers of two. */
     public RecentTable(StateStore store, int capacity, int entriesPerBucket) {
@@ -58,7 +59,7 @@ public final class RecentTable {
         // Overwriting the whole cell, whose other half is still 0, needs no load and so waits for no cache miss.
         page[offset + TIME / 2] = (long) time << Integer.SIZE;
         if (sequence % BATCH_SIZE == 0) {
-            linkEntries(sequence - BATCH_SIZE, sequence);
+            linkBatch(sequence);
         }
     }
 
@@ -103,17 +104,28 @@ public final class RecentTable {
     /** Rebuilds the chains of a table that was restored from one with another number of buckets. */
     public void rebuildChains() {
         buckets.discardAllPages();
-        linkEntries(0, lastSequence.get() - lastSequence.get() % BATCH_SIZE);
+        long firstBatchEnd = (evictedSequence.get() / BATCH_SIZE + 1) * BATCH_SIZE;
+        for (long sequence = firstBatchEnd; sequence <= lastSequence.get(); sequence += BATCH_SIZE) {
+            linkBatch(sequence);
+        }
     }
 
-    private void linkEntries(long afterSequence, long throughSequence) {
-        for (long sequence = Math.max(afterSequence, evictedSequence.get()) + 1;
-                sequence <= throughSequence;
-                sequence++) {
-            int row = getRow(sequence);
-            int bucket = computeBucket(entries.get(row, FIRST_KEY), entries.get(row, SECOND_KEY));
-            entries.setInt(row, DISTANCE_TO_PREVIOUS, (int) Math.min(capacity, sequence - buckets.get(bucket, 0)));
-            buckets.set(bucket, 0, sequence);
+    /** Links the batch of entries that ends at {@code throughSequence}. */
+    private void linkBatch(long throughSequence) {
+        long firstSequence = Math.max(throughSequence - BATCH_SIZE, evictedSequence.get()) + 1;
+        int count = (int) (throughSequence - firstSequence) + 1;
+        for (int index = 0; index < count; index++) {
+            int row = getRow(firstSequence + index);
+            batchBuckets[index] = computeBucket(entries.get(row, FIRST_KEY), entries.get(row, SECOND_KEY));
+        }
+        for (int index = 0; index < count; index++) {
+            buckets.prefetchRow(batchBuckets[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            long sequence = firstSequence + index;
+            long distance = Math.min(capacity, sequence - buckets.get(batchBuckets[index], 0));
+            entries.setInt(getRow(sequence), DISTANCE_TO_PREVIOUS, (int) distance);
+            buckets.set(batchBuckets[index], 0, sequence);
         }
     }
 
