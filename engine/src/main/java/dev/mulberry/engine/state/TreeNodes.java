@@ -154,20 +154,21 @@ final class TreeNodes {
     }
 
     void readWeights(int entry, long[] weights) {
-        long[] page = table.getPage(entry);
-        for (int weight = 0; weight < SumTrees.WEIGHT_COUNT; weight++) {
-            weights[weight] = page[getOffset(entry) + WEIGHTS + weight];
-        }
+        System.arraycopy(table.getPage(entry), getOffset(entry) + WEIGHTS, weights, 0, SumTrees.WEIGHT_COUNT);
     }
 
     void addWeights(int entryOrRoot, long[] weights, int sign) {
         addWeights(table.getWritablePage(entryOrRoot), getOffset(entryOrRoot), weights, sign);
     }
 
+    /** Unrolled, because the compiler's set-up for a vectorized loop costs more than these five additions. */
     private static void addWeights(long[] page, int offset, long[] weights, int sign) {
-        for (int weight = 0; weight < SumTrees.WEIGHT_COUNT; weight++) {
-            page[offset + WEIGHTS + weight] += sign * weights[weight];
-        }
+        int first = offset + WEIGHTS;
+        page[first] += sign * weights[0];
+        page[first + 1] += sign * weights[1];
+        page[first + 2] += sign * weights[2];
+        page[first + 3] += sign * weights[3];
+        page[first + 4] += sign * weights[4];
     }
 
     /** Returns how many entries of {@code order} have keys up to the given ones. No load waits for a comparison. */
