@@ -11,6 +11,10 @@ public final class Cells {
         return (int) (page[offset + (intColumn >> 1)] >> ((intColumn & 1) * Integer.SIZE));
     }
 
+    public static void addInt(long[] page, int offset, int intColumn, int delta) {
+        setInt(page, offset, intColumn, getInt(page, offset, intColumn) + delta);
+    }
+
     public static void setInt(long[] page, int offset, int intColumn, int value) {
         int cell = offset + (intColumn >> 1);
         int shift = (intColumn & 1) * Integer.SIZE;

@@ -42,11 +42,8 @@ public final class SumTreeWriter {
     /** Gives new keys to a row, which keeps its weights and threshold. */
     public void move(int tree, int row, long majorKey, long minorKey) {
         int entry = nodes.getLeafEntry(row);
-        int leaf = getNode(entry);
-        if (isRoot(leaf)) {
-            nodes.unlinkEntry(entry);
-            nodes.setKeys(entry, majorKey, minorKey);
-            nodes.linkEntry(entry, nodes.countThrough(leaf, nodes.getOrder(leaf), majorKey, minorKey));
+        if (isRoot(entry)) {
+            nodes.reorderEntry(entry, majorKey, minorKey);
             return;
         }
         int threshold = nodes.getThreshold(entry);

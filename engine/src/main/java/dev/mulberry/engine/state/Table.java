@@ -75,7 +75,7 @@ public final class Table {
     }
 
     public void addInt(int row, int intColumn, int delta) {
-        setInt(row, intColumn, getInt(row, intColumn) + delta);
+        Cells.addInt(getWritablePage(row), getOffset(row), intColumn, delta);
     }
 
     public void setBits(int row, int intColumn, int mask, boolean value) {

@@ -83,11 +83,7 @@ final class TreeNodes {
 
     /** Returns the number of entries that precede {@code entry} in its node. */
     int getIndex(int entry) {
-        long lowBits = 0x1111_1111_1111_1111L;
-        long differences = getOrder(getNode(entry)) ^ (lowBits * (entry & SLOT_MASK));
-        // The subtraction first borrows at the lowest group of four zero bits.
-        return Long.numberOfTrailingZeros((differences - lowBits) & ~differences & (lowBits << (SLOT_BITS - 1)))
-                / SLOT_BITS;
+        return findIndex(getOrder(getNode(entry)), entry);
     }
 
     /** Returns 0 for a leaf. */
@@ -263,31 +259,28 @@ final class TreeNodes {
 
     /** Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense. */
     int addEntry(int node, int index) {
-        int entry = node + Integer.numberOfTrailingZeros(~(table.getInt(node, USED_SLOTS) | 1));
-        table.addInt(node, USED_SLOTS, 1 << (entry & SLOT_MASK));
-        linkEntry(entry, index);
-        return entry;
+        long[] page = table.getWritablePage(node);
+        int header = getOffset(node);
+        int slot = Integer.numberOfTrailingZeros(~(Cells.getInt(page, header, USED_SLOTS) | 1));
+        Cells.addInt(page, header, USED_SLOTS, 1 << slot);
+        page[header + ORDER] = insertIntoOrder(page[header + ORDER], node + slot, index);
+        return node + slot;
     }
 
     void removeEntry(int entry) {
-        unlinkEntry(entry);
-        table.addInt(getNode(entry), USED_SLOTS, -(1 << (entry & SLOT_MASK)));
-        table.clearRow(entry);
+        long[] page = table.getWritablePage(entry);
+        int header = getOffset(getNode(entry));
+        page[header + ORDER] = removeFromOrder(page[header + ORDER], entry);
+        Cells.addInt(page, header, USED_SLOTS, -(1 << (entry & SLOT_MASK)));
+        System.arraycopy(Table.ZERO_PAGE, 0, page, getOffset(entry), WIDTH);
     }
 
-    /** Puts an entry at {@code index} of its node's order. */
-    void linkEntry(int entry, int index) {
-        long order = getOrder(getNode(entry));
-        long prefix = order & ((1L << (index * SLOT_BITS)) - 1);
-        long slot = (long) (entry & SLOT_MASK) << (index * SLOT_BITS);
-        table.set(getNode(entry), ORDER, ((order - prefix) << SLOT_BITS) | slot | prefix);
-    }
-
-    /** Takes an entry out of its node's order. It keeps its slot. */
-    void unlinkEntry(int entry) {
-        long order = getOrder(getNode(entry));
-        long prefixMask = (1L << (getIndex(entry) * SLOT_BITS)) - 1;
-        table.set(getNode(entry), ORDER, ((order >>> SLOT_BITS) & ~prefixMask) | (order & prefixMask));
+    /** Gives an entry new keys, and their position in its node's order. It keeps its slot. */
+    void reorderEntry(int entry, long majorKey, long minorKey) {
+        int node = getNode(entry);
+        long order = removeFromOrder(getOrder(node), entry);
+        table.set(node, ORDER, insertIntoOrder(order, entry, countThrough(node, order, majorKey, minorKey)));
+        setKeys(entry, majorKey, minorKey);
     }
 
     /** Moves an entry to the end of another node. */
@@ -321,6 +314,25 @@ final class TreeNodes {
     void freeNode(int node) {
         table.setInt(node, NEXT_FREE_NODE, firstFreeNode.getInt());
         firstFreeNode.set(node);
+    }
+
+    private static int findIndex(long order, int entry) {
+        long lowBits = 0x1111_1111_1111_1111L;
+        long differences = order ^ (lowBits * (entry & SLOT_MASK));
+        // The subtraction first borrows at the lowest group of four zero bits.
+        return Long.numberOfTrailingZeros((differences - lowBits) & ~differences & (lowBits << (SLOT_BITS - 1)))
+                / SLOT_BITS;
+    }
+
+    private static long insertIntoOrder(long order, int entry, int index) {
+        long prefix = order & ((1L << (index * SLOT_BITS)) - 1);
+        long slot = (long) (entry & SLOT_MASK) << (index * SLOT_BITS);
+        return ((order - prefix) << SLOT_BITS) | slot | prefix;
+    }
+
+    private static long removeFromOrder(long order, int entry) {
+        long prefixMask = (1L << (findIndex(order, entry) * SLOT_BITS)) - 1;
+        return ((order >>> SLOT_BITS) & ~prefixMask) | (order & prefixMask);
     }
 
     private static int getOffset(int row) {
