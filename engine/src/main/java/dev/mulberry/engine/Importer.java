@@ -1,6 +1,5 @@
 package dev.mulberry.engine;
 
-import org.agrona.collections.LongArrayList;
 import dev.mulberry.engine.command.ImportCommandDecoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
@@ -13,6 +12,7 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.storage.RunningHash;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Applies a batch of another site's events. The import cursor, which is the end of the origin log at this site, is the

@@ -3,7 +3,6 @@ package dev.mulberry.engine.event;
 import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;

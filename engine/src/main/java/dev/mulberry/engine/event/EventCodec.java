@@ -1,7 +1,7 @@
 package dev.mulberry.engine.event;
 
-import java.util.stream.IntStream;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;

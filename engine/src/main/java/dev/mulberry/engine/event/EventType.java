@@ -195,7 +195,8 @@ public enum EventType {
     EventType(int code, EventField... fields) {
         this.code = code;
         this.fields = List.of(fields);
-        fieldMask = Arrays.stream(fields).mapToLong(field -> 1L << field.getSlot()).sum();
+        fieldMask =
+                Arrays.stream(fields).mapToLong(field -> 1L << field.getSlot()).sum();
     }
 
     public boolean hasField(EventField field) {

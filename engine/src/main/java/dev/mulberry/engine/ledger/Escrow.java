@@ -1,6 +1,5 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -8,6 +7,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.SumTrees;

@@ -1,6 +1,5 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.storage.RunningHash;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.clock.HybridTimestamp;
@@ -14,6 +13,7 @@ import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.storage.RunningHash;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The one way into the ledger. It stamps and encodes local events, and applies and publishes events of any origin. */

@@ -1,6 +1,5 @@
 package dev.mulberry.engine.policy;
 
-import dev.mulberry.engine.matching.WaitingOrders;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -8,6 +7,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
@@ -126,7 +126,9 @@ final class ForecastPolicy implements QuotaPolicy {
         double recipientFraction = recipientWeight / (recipientWeight + localWeight);
         long quantity = (long) ((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
         long nowNanos = state.clock().getShardTimeNanos();
-        if (quantity < minQuantity || computeGrantNanos(book, recipient, nowNanos) > nowNanos || orders.hasOrderWithTimer(book)) {
+        if (quantity < minQuantity
+                || computeGrantNanos(book, recipient, nowNanos) > nowNanos
+                || orders.hasOrderWithTimer(book)) {
             return;
         }
         pushQuota(book, recipient, recipientFraction, quantity);

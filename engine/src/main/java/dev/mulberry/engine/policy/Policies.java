@@ -1,11 +1,11 @@
 package dev.mulberry.engine.policy;
 
-import dev.mulberry.engine.matching.WaitingOrders;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 
 /** Holds every policy, so that an operator can switch between them, and turns split weights into valid shares. */

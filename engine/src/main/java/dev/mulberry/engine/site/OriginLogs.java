@@ -8,7 +8,6 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.storage.RunningHash;
 
 /** The end of each origin log at this site, and how much of each log every site has acknowledged. */
 public final class OriginLogs {

@@ -26,8 +26,8 @@ class EventCodecTest {
             assertThat(EventCodec.decode(buffer, 0, length, decoded)).isTrue();
             assertThat(decoded.values).isEqualTo(event.values);
             assertThat(decoded.getWallNanos()).isEqualTo(event.getWallNanos());
-            assertThat(Arrays.copyOf(decoded.items, decoded.itemCount * Event.ITEM_WIDTH))
-                    .isEqualTo(Arrays.copyOf(event.items, event.itemCount * Event.ITEM_WIDTH));
+            assertThat(Arrays.copyOf(decoded.items, decoded.getItemCount() * Event.ITEM_WIDTH))
+                    .isEqualTo(Arrays.copyOf(event.items, event.getItemCount() * Event.ITEM_WIDTH));
         }
     }
 
