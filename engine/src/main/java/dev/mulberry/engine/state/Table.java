@@ -1,5 +1,6 @@
 package dev.mulberry.engine.state;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,12 +28,15 @@ public final class Table {
 
     private static final long[] EMPTY_PAGE = {};
 
+    /** Requests expire a second's worth at a time, and this many pages hold 262,144 of them. */
+    private static final int MAX_SPARE_PAGE_COUNT = 64;
+
     private final int width;
     private final int pageShift;
     private final int rowMask;
     private final List<TableCapture> captures = new ArrayList<>();
+    private final ArrayDeque<long[]> sparePages = new ArrayDeque<>(0);
     private long[][] pages = {};
-    private long[] sparePage = EMPTY_PAGE;
 
     /**
      * All ones but the sign while {@link #captures} has any, and otherwise 0. It sends writes to the slow path without
@@ -126,9 +130,12 @@ public final class Table {
         return getRowsPerBlock() * width;
     }
 
-    /** Zeroes the page of a written row, and keeps its memory for the next page that is needed. */
+    /** Zeroes the page of a written row, and keeps its memory for a later page unless a snapshot may still read it. */
     void discardPage(int row) {
-        sparePage = captures.isEmpty() ? getStoredPage(row) : EMPTY_PAGE;
+        long[] page = getStoredPage(row);
+        if (captures.isEmpty() && page.length == getPageLongs() && sparePages.size() < MAX_SPARE_PAGE_COUNT) {
+            sparePages.push(page);
+        }
         pages[row >>> pageShift] = EMPTY_PAGE;
     }
 
@@ -145,6 +152,10 @@ public final class Table {
 
     void discardAllPages() {
         pages = new long[0][];
+    }
+
+    private int getPageLongs() {
+        return getRowsPerPage() * width;
     }
 
     private long[] getStoredPage(int row) {
@@ -175,11 +186,10 @@ public final class Table {
             pages = Arrays.copyOf(pages, BitUtil.findNextPositivePowerOfTwo(pageIndex + 1));
             Arrays.fill(pages, oldLength, pages.length, EMPTY_PAGE);
         }
-        int pageLongs = getRowsPerPage() * width;
-        if (pages[pageIndex].length == 0 && sparePage.length == pageLongs) {
-            Arrays.fill(sparePage, 0);
-            pages[pageIndex] = sparePage;
-            sparePage = EMPTY_PAGE;
+        int pageLongs = getPageLongs();
+        if (pages[pageIndex].length == 0 && !sparePages.isEmpty()) {
+            pages[pageIndex] = sparePages.pop();
+            Arrays.fill(pages[pageIndex], 0);
         } else {
             boolean followsFullPage = pageIndex > 0 && pages[pageIndex - 1].length == pageLongs;
             int blockCount = BitUtil.findNextPositivePowerOfTwo(getOffset(row) / getBlockLongs() + 1);
