@@ -35,6 +35,9 @@ public final class WarmUp {
     /** The warm-up ends after two intervals in a row that each cause less compilation than this. */
     private static final long SETTLED_COMPILATION_MILLIS = 300;
 
+    /** In virtual time. Long enough for the table of closed postings to reuse a page. */
+    private static final int ENGINE_EXERCISE_SECONDS = 65;
+
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(50);
 
     /** Direct buffers are freed by another thread after the collection. */
@@ -66,6 +69,7 @@ public final class WarmUp {
             long reportCount;
             try (var _ = new LogFilter()) {
                 runRound(configuration, timeSource, Round.RARE_PATHS, deadlineNanos);
+                new EngineExercise(siteCount).runFor(ENGINE_EXERCISE_SECONDS);
                 reportCount = runRound(configuration, timeSource, Round.STEADY, deadlineNanos);
             }
             long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
