@@ -61,6 +61,9 @@ final class RequestHandler {
 
     void onPost(Session session, Frame frame) {
         frame.decode(post);
+        if (shedRequest(session, post.requestId(), post.instrumentId())) {
+            return;
+        }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
         if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
             int length = commands.writePost(
@@ -78,6 +81,9 @@ final class RequestHandler {
 
     void onAmend(Session session, Frame frame) {
         frame.decode(amend);
+        if (shedRequest(session, amend.requestId(), amend.instrumentId())) {
+            return;
+        }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
         if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
             int length = commands.writeAmend(
@@ -93,6 +99,9 @@ final class RequestHandler {
 
     void onOrder(Session session, Frame frame) {
         frame.decode(order);
+        if (shedRequest(session, order.requestId(), order.instrumentId())) {
+            return;
+        }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
         if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
             int length = commands.writeOrder(
@@ -145,6 +154,21 @@ final class RequestHandler {
                 routeCommand(command);
             }
         }
+    }
+
+    /**
+     * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
+     * times its capacity a loop refuses two requests for each that it serves.
+     */
+    private boolean shedRequest(Session session, long requestId, int instrumentId) {
+        int shardId = findShard(instrumentId);
+        boolean backlogged = session.isInputBacklogged();
+        if (shardId == UNKNOWN_SHARD || (!backlogged && channels.get(shardId).admitsOrder())) {
+            return false;
+        }
+        requestCounter.increment();
+        context.rejectRequest(session, requestId, backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED);
+        return true;
     }
 
     /** Applies the checks that all requests share, and answers the request if it is invalid. */
@@ -213,14 +237,9 @@ final class RequestHandler {
         if (command.arrivalNanos >= session.getStream(shardId).replayDeadlineNanos) {
             return REPLAY_PENDING;
         }
-        if (session.isInputBacklogged()) {
-            return INPUT_BACKLOG;
-        }
         Account account = session.getAccount();
-        if (account.maxRequestsPerSecond() != Account.UNLIMITED
-                && !session.getRateLimiter().tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos)) {
-            return RATE_LIMIT;
-        }
-        return channels.get(shardId).admitsOrder() ? null : AdmissionControl.OVERLOADED;
+        boolean permitted = account.maxRequestsPerSecond() == Account.UNLIMITED
+                || session.getRateLimiter().tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos);
+        return permitted ? null : RATE_LIMIT;
     }
 }
