@@ -58,10 +58,11 @@ On VMs that retransmitted 3 to 4% of their segments, thousands of 9,400 sessions
 silence, the standby answers meanwhile, and the timeout was 80 ms. The raised timeout also fell straight back to 80 ms after 10 s,
 whatever the network was doing. `LossyNetworkTest` reproduces this in virtual time.
 
-| Change | Before | After |
+| Version | One retransmission per second, for 10 minutes | Then a paused node holds the session for |
 |---|---|---|
-| A session waits for a retransmission while its node sends reports to another session of the same thread | The first loss moves the session | It stays |
-| A recurring failover makes the back-off last four times longer, up to 10 minutes | 55 moves in 10 minutes with a loss per second | Fewer than 9 |
-| One slow heartbeat raises the timeout to 320 ms at most, and the raise halves every 10 s | After losses, a paused node held the session for over 400 ms | Under 400 ms |
+| 80 ms, fourfold for 10 s after a failover | 55 moves | Over 400 ms |
+| The same, with a longer back-off each time, and 200 ms more while the node serves another session of the thread | Under 9 moves | Under 400 ms |
+| 260 ms, raised only by two slow heartbeats in a row or a second failover (kept) | None | Under 400 ms |
 
-Rejected: a default of 280 ms. It needs no evidence of loss, but a kill is silence, so every kill would stall for that long.
+The second version kept 80 ms because a kill was silence. Once a killed node [closed its sockets at once](failure-detection.md),
+a short timeout gained nothing: a paused node's shards need 275 ms to elect. It also did nothing for a process with one session.

@@ -8,16 +8,14 @@ import java.util.concurrent.TimeUnit;
  * failover costs the site a report replay and a handshake. On a slow network both would feed the slowness that causes them.
  *
  * <p>The timeout is therefore the largest of the configured value, a multiple of the recent heartbeat round trips, and a
- * back-off after failovers. One lost segment or one failover raises it only far enough to cover a TCP retransmission, so
- * that a session on a lossy network still leaves a hung node promptly. See journal/client-failover.md.
+ * back-off after repeated failovers. The default outlasts one TCP retransmission, which takes 200 ms. One retransmitted
+ * heartbeat or one failover does not raise it, so that a session on a lossy network still leaves a hung node promptly.
+ * See journal/client-failover.md.
  */
 final class FailoverTimeout {
-    /** The least time after which Linux retransmits a segment whose loss no later segment reveals. */
-    static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private static final int ROUND_TRIP_FACTOR = 8;
-    private static final int BACKOFF_FACTOR = 4;
-    private static final int MAX_FACTOR = 25;
+    private static final int HOLD_FACTOR = 4;
+    private static final long MAX_RAISED_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_HOLD_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -36,19 +34,15 @@ final class FailoverTimeout {
     }
 
     long getNanos(long nowNanos) {
-        long backoffNanos = nowNanos - lastFailoverNanos < backoffHoldNanos ? backoffTimeoutNanos : 0;
-        long raisedNanos = Math.max(backoffNanos, getRoundTripTimeoutNanos(nowNanos));
-        return Math.max(configuredNanos, Math.min(raisedNanos, MAX_FACTOR * configuredNanos));
+        long raisedNanos = Math.max(getBackoffTimeoutNanos(nowNanos), getRoundTripTimeoutNanos(nowNanos));
+        return Math.max(configuredNanos, Math.min(raisedNanos, MAX_RAISED_NANOS));
     }
 
     void recordRoundTrip(long roundTripNanos, long nowNanos) {
-        long lossTimeoutNanos = RETRANSMISSION_NANOS + configuredNanos * 3 / 2;
-        long timeoutNanos = Math.min(ROUND_TRIP_FACTOR * roundTripNanos, MAX_FACTOR * configuredNanos);
-        if (roundTripNanos < lossTimeoutNanos) {
-            // A sample that may include a retransmission counts in full only if the previous one was as slow.
-            timeoutNanos =
-                    Math.min(timeoutNanos, Math.max(lossTimeoutNanos, ROUND_TRIP_FACTOR * previousRoundTripNanos));
-        }
+        // A sample within the configured timeout may include a retransmission, and needs a second one to confirm it.
+        long confirmedNanos =
+                roundTripNanos > configuredNanos ? roundTripNanos : Math.min(roundTripNanos, previousRoundTripNanos);
+        long timeoutNanos = Math.min(ROUND_TRIP_FACTOR * confirmedNanos, MAX_RAISED_NANOS);
         previousRoundTripNanos = roundTripNanos;
         if (timeoutNanos >= getRoundTripTimeoutNanos(nowNanos)) {
             peakTimeoutNanos = timeoutNanos;
@@ -56,12 +50,16 @@ final class FailoverTimeout {
         }
     }
 
-    /** A failover that recurs soon after the previous back-off has ended makes the next back-off last longer. */
+    /** A failover that recurs raises the timeout: first by a third, then by doubling, each time for a longer period. */
     void recordFailover(long nowNanos) {
-        boolean recurring = nowNanos - lastFailoverNanos < BACKOFF_FACTOR * backoffHoldNanos;
-        backoffTimeoutNanos = BACKOFF_FACTOR * getNanos(nowNanos);
-        backoffHoldNanos = recurring ? Math.min(BACKOFF_FACTOR * backoffHoldNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
+        boolean recurring = nowNanos - lastFailoverNanos < HOLD_FACTOR * backoffHoldNanos;
+        backoffTimeoutNanos = recurring ? Math.max(configuredNanos * 4 / 3, 2 * getBackoffTimeoutNanos(nowNanos)) : 0;
+        backoffHoldNanos = recurring ? Math.min(HOLD_FACTOR * backoffHoldNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
         lastFailoverNanos = nowNanos;
+    }
+
+    private long getBackoffTimeoutNanos(long nowNanos) {
+        return nowNanos - lastFailoverNanos < backoffHoldNanos ? backoffTimeoutNanos : 0;
     }
 
     /** The peak halves at the end of each hold period, so that the timeout never drops far below what the network needs. */

@@ -2,10 +2,10 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
-import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.FrameWriterPool;
 import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonEncoder;
@@ -42,12 +42,11 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private final Owner owner;
     private final long heartbeatIntervalNanos;
     private final FrameReader reader;
-    private final SessionCodecs codecs;
+    private final FrameWriterPool writers;
     private final Connector.Connection connection;
 
     private @Nullable FrameWriter output;
     private @Nullable LogonDetails logon;
-    private NodeActivity nodeActivity = new NodeActivity();
     private boolean closed;
     private boolean nodeReady;
     private boolean heartbeatOutstanding;
@@ -67,7 +66,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         this.nodeIndex = nodeIndex;
         this.options = options;
         this.reader = new FrameReader(codecs.frame);
-        this.codecs = codecs;
+        this.writers = codecs.writers;
         this.nanoClock = nanoClock;
         this.owner = owner;
         this.heartbeatIntervalNanos = options.getHeartbeatInterval().toNanos();
@@ -88,7 +87,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Returns the writer for output until the next poll. Do not keep it. */
     FrameWriter getWriter() {
         if (output == null) {
-            output = codecs.writers.acquireWriter();
+            output = writers.acquireWriter();
         }
         return output;
     }
@@ -104,11 +103,6 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     boolean isNodeReady() {
         return nodeReady;
-    }
-
-    /** Returns the activity that all links to this node share once they have logged on. */
-    NodeActivity getNodeActivity() {
-        return nodeActivity;
     }
 
     boolean isWaiting() {
@@ -213,10 +207,6 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
             return;
         }
         switch (frame.getTemplateId()) {
-            case ExecutionReportDecoder.TEMPLATE_ID -> {
-                nodeActivity.recordReport(lastReceivedNanos);
-                owner.onFrame(this, frame);
-            }
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
                 LogonAcceptedDecoder accepted = frame.decode(new LogonAcceptedDecoder());
                 logon = new LogonDetails(
@@ -225,7 +215,6 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                         accepted.nodeId(),
                         accepted.siteCount(),
                         accepted.shardCount());
-                nodeActivity = codecs.getNodeActivity(accepted.nodeId());
                 waitingSinceNanos = NOT_WAITING;
                 owner.onLoggedOn(this, logon);
             }
@@ -254,7 +243,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
             connection.write(output.getBuffer(), 0, output.getLength());
             lastSentNanos = nowNanos;
         }
-        codecs.writers.releaseWriter(output);
+        writers.releaseWriter(output);
         output = null;
     }
 }

@@ -15,7 +15,7 @@ public final class SessionOptions {
     private ResumeToken resumeToken = ResumeToken.PRESENT;
     private boolean standbyConnection = true;
     private Duration heartbeatInterval = Duration.ofSeconds(5);
-    private Duration failoverTimeout = Duration.ofMillis(80);
+    private Duration failoverTimeout = Duration.ofMillis(260);
     private Duration connectTimeout = Duration.ofSeconds(30);
     private Duration requestTimeout = Duration.ofSeconds(30);
     private int maxPendingRequests = 65_536;
@@ -71,7 +71,7 @@ public final class SessionOptions {
     }
 
     /**
-     * Sets how long a node that owes an answer may be silent. Use at least four round trips. Default: 80 ms.
+     * Sets how long a node that owes an answer may be silent. The default, 260 ms, outlasts one TCP retransmission.
      * The session raises it by itself while nodes answer slowly.
      */
     public SessionOptions withFailoverTimeout(Duration timeout) {

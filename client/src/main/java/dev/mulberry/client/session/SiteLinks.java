@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * instead of a TLS handshake, and its replacement is opened seconds later at a random time.
  *
  * <p>Silence alone does not end the active link: the session moves only once the spare has answered during that silence.
- * A stall of the client itself, or of the whole site, therefore causes no reconnections. While the node sends reports
- * to other sessions, the link also gets the time for a TCP retransmission.
+ * A stall of the client itself, or of the whole site, therefore causes no reconnections.
  *
  * <p>A session returns to its first node, its <em>home</em>, once that is ready again. Otherwise every restart would leave one
  * gateway empty.
@@ -279,7 +278,8 @@ final class SiteLinks implements GatewayLink.Owner {
 
     /** Keeps a spare while one is configured or the primary is suspect, and probes both links of a suspect primary. */
     private long maintainSpare(GatewayLink current, long nowNanos) {
-        boolean suspect = current.getSilenceNanos(nowNanos) >= timeout.getNanos(nowNanos) / 2;
+        long silenceNanos = current.getSilenceNanos(nowNanos);
+        boolean suspect = silenceNanos >= timeout.getNanos(nowNanos) / 2;
         if (suspect) {
             current.sendHeartbeat(nowNanos);
         }
@@ -287,7 +287,7 @@ final class SiteLinks implements GatewayLink.Owner {
             closeSpare();
         } else if (spare == null) {
             // Without a standby, a slow shard must not cost a handshake: wait until the probe has gone unanswered too.
-            boolean urgent = hasTimedOut(current, nowNanos);
+            boolean urgent = silenceNanos >= timeout.getNanos(nowNanos);
             long dueNanos =
                     urgent ? urgentSpareDueNanos : options.hasStandbyConnection() ? spareDueNanos : Long.MAX_VALUE;
             if (nowNanos < dueNanos) {
@@ -305,7 +305,7 @@ final class SiteLinks implements GatewayLink.Owner {
             return Long.MAX_VALUE;
         }
         boolean probeExpired = current.getHeartbeatAgeNanos(nowNanos) >= timeout.getNanos(nowNanos) / 2
-                && hasTimedOut(current, nowNanos);
+                && current.getSilenceNanos(nowNanos) >= timeout.getNanos(nowNanos);
         if (probeExpired && spare != null && spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {
             timeout.recordFailover(nowNanos);
             current.onClosed(new MulberryException(
@@ -316,13 +316,6 @@ final class SiteLinks implements GatewayLink.Owner {
         }
         long untilSuspectNanos = getSuspectSinceNanos(current, nowNanos) - nowNanos;
         return nowNanos + (untilSuspectNanos > 0 ? untilSuspectNanos : timeout.getNanos(nowNanos) / 4);
-    }
-
-    private boolean hasTimedOut(GatewayLink current, long nowNanos) {
-        long timeoutNanos = timeout.getNanos(nowNanos);
-        boolean nodeServesOthers = current.getNodeActivity().hasReportedSince(nowNanos - timeoutNanos / 2);
-        return current.getSilenceNanos(nowNanos)
-                >= timeoutNanos + (nodeServesOthers ? FailoverTimeout.RETRANSMISSION_NANOS : 0);
     }
 
     private long getSuspectSinceNanos(GatewayLink current, long nowNanos) {

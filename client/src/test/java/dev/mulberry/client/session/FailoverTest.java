@@ -71,7 +71,7 @@ class FailoverTest extends SessionFixture {
 
     @Test
     void anIdleSessionLeavesAPausedNodeAfterAHeartbeat() {
-        startSession(OPTIONS);
+        startSession(OPTIONS.withFailoverTimeout(Duration.ofMillis(80)));
         FakeSite.FakeConnection paused = site.getActive();
         site.setActiveNodeState(NodeState.PAUSED);
 

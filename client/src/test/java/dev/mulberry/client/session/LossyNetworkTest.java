@@ -2,9 +2,7 @@ package dev.mulberry.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.client.session.FakeSite.FakeConnection;
 import dev.mulberry.client.session.FakeSite.NodeState;
-import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,29 +16,15 @@ class LossyNetworkTest extends SessionFixture {
     }
 
     @Test
-    void waitsForARetransmissionWhileTheNodeServesAnotherSession() {
-        FakeConnection original = site.getActive();
-        original.stalledStepCount = RETRANSMISSION_MILLIS;
+    void singleRetransmissionsCauseNoFailover() {
+        sendDelayedOrders(RETRANSMISSION_MILLIS);
 
-        sendOrder(1);
-        serveAnotherSession(1_000);
-
-        assertThat(site.getActive()).isSameAs(original);
+        assertThat(site.connections).hasSize(2);
     }
 
     @Test
-    void leavesAHungConnectionAlthoughTheNodeServesAnotherSession() {
-        site.getActive().stalledStepCount = Integer.MAX_VALUE;
-
-        sendOrder(1);
-        serveAnotherSession(MAX_STALL_MILLIS);
-
-        assertThat(site.getActive().requestIds).containsExactly(1L);
-    }
-
-    @Test
-    void failoversBecomeRareWhileLossesContinue() {
-        sendOrdersWithLosses(/* durationSeconds= */ 600);
+    void failoversBecomeRareWhileSegmentsAreLostTwice() {
+        sendDelayedOrders(3 * RETRANSMISSION_MILLIS);
 
         assertThat(site.connections)
                 .filteredOn(connection -> connection.subscribed)
@@ -49,7 +33,7 @@ class LossyNetworkTest extends SessionFixture {
 
     @Test
     void leavesAPausedNodeInTimeAfterManyLosses() {
-        sendOrdersWithLosses(/* durationSeconds= */ 120);
+        sendDelayedOrders(RETRANSMISSION_MILLIS);
 
         assertLeavesPausedNodeInTime();
     }
@@ -58,7 +42,7 @@ class LossyNetworkTest extends SessionFixture {
     void leavesAPausedNodeInTimeAfterARetransmittedHeartbeat() {
         advanceMillis(4_990);
         site.getActive().stalledStepCount = RETRANSMISSION_MILLIS;
-        serveAnotherSession(1_000);
+        advanceMillis(1_000);
 
         assertLeavesPausedNodeInTime();
     }
@@ -71,28 +55,14 @@ class LossyNetworkTest extends SessionFixture {
         assertThat(site.getActive().requestIds).containsExactly(1_000L);
     }
 
-    /** Sends one order per second, each of which needs a retransmission. */
-    private void sendOrdersWithLosses(int durationSeconds) {
-        for (int requestId = 1; requestId <= durationSeconds; requestId++) {
-            site.getActive().stalledStepCount = RETRANSMISSION_MILLIS;
+    /** Sends one order per second for ten minutes. */
+    private void sendDelayedOrders(int delayMillis) {
+        for (int requestId = 1; requestId <= 600; requestId++) {
+            site.getActive().stalledStepCount = delayMillis;
             sendOrder(requestId);
-            advanceMillis(RETRANSMISSION_MILLIS);
+            advanceMillis(delayMillis);
             site.getActive().sendFill(requestId, requestId);
-            advanceMillis(1_000 - RETRANSMISSION_MILLIS);
-        }
-    }
-
-    /** Runs a second session of the same thread and node, which gets a fill every millisecond. */
-    private void serveAnotherSession(int durationMillis) {
-        FakeSite sameSite = new FakeSite(0);
-        SessionCore other = new SessionCore(sameSite, OPTIONS, this, codecs, this::getNowNanos, new Random(7));
-        for (int step = 1; step <= durationMillis; step++) {
-            other.poll();
-            if (sameSite.connections.get(0).subscribed) {
-                sameSite.getActive().sendFill(step, step);
-            }
-            sameSite.deliverMessages();
-            advanceMillis(1);
+            advanceMillis(1_000 - delayMillis);
         }
     }
 }

@@ -20,14 +20,13 @@ abstract class SessionFixture implements SessionListener {
     static final SessionOptions OPTIONS = SessionOptions.of("trader-1", "secret");
 
     final List<String> events = new ArrayList<>();
-    final SessionCodecs codecs = new SessionCodecs();
     FakeSite site = new FakeSite(0);
     SessionCore core;
 
     private long nowNanos = 1;
 
     void startSession(SessionOptions options) {
-        core = new SessionCore(site, options, this, codecs, () -> nowNanos, new Random(7));
+        core = new SessionCore(site, options, this, new SessionCodecs(), () -> nowNanos, new Random(7));
         advanceMillis(5);
     }
 
@@ -42,10 +41,6 @@ abstract class SessionFixture implements SessionListener {
     /** Moves the clock without running anything, as a pause of the client process does. */
     void skipMillis(int millis) {
         nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
-    }
-
-    long getNowNanos() {
-        return nowNanos;
     }
 
     void sendOrder(long requestId) {
