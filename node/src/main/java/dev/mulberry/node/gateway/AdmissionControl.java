@@ -24,9 +24,13 @@ final class AdmissionControl {
     /** Growth of the delay by less than this per interval is attributed to the network, and moves the base delay. */
     private static final long MAX_DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** A late queue that would take longer than this to drain is shed without waiting for more intervals. */
+    private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
     private static final int OVERLOADED_INTERVALS_UNTIL_SHEDDING = 3;
     private static final int SHARD_CAPACITY = 32 * 1024;
     private static final int LOOP_CAPACITY = 64 * 1024;
+    private static final int POST_CAPACITY_FACTOR = 2;
 
     /** A shard always gets this many commands, and a session this many cancels, however much the others have queued. */
     private static final int GUARANTEED_COUNT = 256;
@@ -57,9 +61,14 @@ final class AdmissionControl {
         queueLimit = shardCapacity;
     }
 
-    boolean admitsOrder(int queuedCount) {
-        boolean admitted =
-                queuedCount < guaranteedCount || (queuedCount < queueLimit && pool.getUsedCount() < loopCapacity);
+    /**
+     * A post gets more room. Every cancel is accepted, so the book would run empty if the posts that replace the cancelled
+     * ones were refused as often as orders.
+     */
+    boolean admitsRequest(int queuedCount, boolean isPost) {
+        int factor = isPost ? POST_CAPACITY_FACTOR : 1;
+        boolean admitted = queuedCount < factor * guaranteedCount
+                || (queuedCount < factor * queueLimit && pool.getUsedCount() < factor * loopCapacity);
         hasRefused |= !admitted;
         return admitted;
     }
@@ -69,9 +78,9 @@ final class AdmissionControl {
         return pool.getUsedCount() < (guaranteed ? TOTAL_CANCEL_CAPACITY : SHARED_CANCEL_CAPACITY);
     }
 
-    void recordCompletion(long arrivalNanos, long nowNanos) {
+    void recordCompletion(int queuedCount, long arrivalNanos, long nowNanos) {
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
-            updateQueueLimit(nowNanos - intervalStartNanos);
+            updateQueueLimit(queuedCount, nowNanos - intervalStartNanos);
             previousMinDelayNanos = minDelayNanos;
             intervalStartNanos = nowNanos;
             minDelayNanos = Long.MAX_VALUE;
@@ -82,13 +91,14 @@ final class AdmissionControl {
         completedCount++;
     }
 
-    private void updateQueueLimit(long elapsedNanos) {
+    private void updateQueueLimit(int queuedCount, long elapsedNanos) {
         long allowedDelayNanos = baseDelayNanos + TARGET_DELAY_NANOS;
         boolean late = minDelayNanos > allowedDelayNanos;
         // The delay of a full queue cannot grow.
         boolean growing = hasRefused || minDelayNanos > previousMinDelayNanos + MAX_DRIFT_NANOS;
         overloadedIntervalCount = late && growing ? overloadedIntervalCount + 1 : 0;
         boolean shedding = overloadedIntervalCount >= OVERLOADED_INTERVALS_UNTIL_SHEDDING
+                || (late && queuedCount * elapsedNanos > completedCount * MAX_DRAIN_NANOS)
                 || (hasRefused && queueLimit < shardCapacity);
         queueLimit = shedding
                 ? Math.clamp(completedCount * allowedDelayNanos / elapsedNanos, 0, shardCapacity)

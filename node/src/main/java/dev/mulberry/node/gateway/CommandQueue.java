@@ -69,8 +69,8 @@ final class CommandQueue {
         return getSize() == 0;
     }
 
-    boolean admitsOrder() {
-        return admission.admitsOrder(getSize());
+    boolean admitsRequest(boolean isPost) {
+        return admission.admitsRequest(getSize(), isPost);
     }
 
     /** Takes ownership of {@code command}, and returns false if it is held. */
@@ -152,7 +152,7 @@ final class CommandQueue {
             PendingCommand command = takeInFlight(firstNumber);
             firstNumber++;
             if (command != null) {
-                admission.recordCompletion(command.arrivalNanos, nowNanos);
+                admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
                 completeCommand(command);
             }
         }

@@ -61,7 +61,7 @@ final class RequestHandler {
 
     void onPost(Session session, Frame frame) {
         frame.decode(post);
-        if (shedRequest(session, post.requestId(), post.instrumentId())) {
+        if (shedRequest(session, post.requestId(), post.instrumentId(), /* isPost= */ true)) {
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
@@ -81,7 +81,7 @@ final class RequestHandler {
 
     void onAmend(Session session, Frame frame) {
         frame.decode(amend);
-        if (shedRequest(session, amend.requestId(), amend.instrumentId())) {
+        if (shedRequest(session, amend.requestId(), amend.instrumentId(), /* isPost= */ false)) {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
@@ -99,7 +99,7 @@ final class RequestHandler {
 
     void onOrder(Session session, Frame frame) {
         frame.decode(order);
-        if (shedRequest(session, order.requestId(), order.instrumentId())) {
+        if (shedRequest(session, order.requestId(), order.instrumentId(), /* isPost= */ false)) {
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
@@ -160,10 +160,10 @@ final class RequestHandler {
      * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
      * times its capacity a loop refuses two requests for each that it serves.
      */
-    private boolean shedRequest(Session session, long requestId, int instrumentId) {
+    private boolean shedRequest(Session session, long requestId, int instrumentId, boolean isPost) {
         int shardId = findShard(instrumentId);
-        boolean backlogged = session.isInputBacklogged();
-        if (shardId == UNKNOWN_SHARD || (!backlogged && channels.get(shardId).admitsOrder())) {
+        boolean backlogged = !isPost && session.isInputBacklogged();
+        if (shardId == UNKNOWN_SHARD || (!backlogged && channels.get(shardId).admitsRequest(isPost))) {
             return false;
         }
         requestCounter.increment();

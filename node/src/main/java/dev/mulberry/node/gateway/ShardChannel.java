@@ -85,8 +85,8 @@ final class ShardChannel {
         return term;
     }
 
-    boolean admitsOrder() {
-        return commands.admitsOrder();
+    boolean admitsRequest(boolean isPost) {
+        return commands.admitsRequest(isPost);
     }
 
     void submitCommand(PendingCommand command) {

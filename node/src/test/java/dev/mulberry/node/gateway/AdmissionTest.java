@@ -31,6 +31,21 @@ class AdmissionTest extends VenueFixture {
     }
 
     @Test
+    void acceptsAPostWhileOrdersAreRefused() {
+        FakeClient neighbour = venue.connect("a2", "dealer-2");
+        leader.committing = false;
+        buyUnits(trader, 1, 1000);
+
+        neighbour.post(1, 0, 100);
+        leader.committing = true;
+        venue.runMillis(50);
+
+        assertThat(trader.reasons).contains(Reason.OVERLOADED);
+        assertThat(neighbour.reasons).isEmpty();
+        assertThat(neighbour.reports).hasSize(1);
+    }
+
+    @Test
     void refusesOnlyTheOrdersOfASessionWhoseSocketStaysBacklogged() {
         FakeClient neighbour = venue.connect("a2", "trader-2");
         trader.unreadInput = true;
