@@ -1,5 +1,6 @@
 package dev.mulberry.testbed.bench;
 
+import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
@@ -49,7 +50,7 @@ public record Benchmark(
         console.accept("Starting " + options.getNodeIds().size() + " nodes in " + options.directory());
         RunReport report;
         try (LocalCluster cluster = LocalCluster.start(options)) {
-            warmUpGenerator(options.siteCount());
+            warmUpGenerator(options.siteCount(), !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty());
             cluster.waitUntilReady(START_TIMEOUT);
             RunRecord record = recordLocalRun(new LocalTarget(cluster, options, faults, console));
             // The kernel takes seconds to free the nodes' memory, which the check need not wait for.
@@ -65,7 +66,7 @@ public record Benchmark(
 
     public RunReport runOnExistingCluster(ClusterConfiguration configuration) throws IOException, InterruptedException {
         Files.createDirectories(outputDirectory);
-        warmUpGenerator(configuration.topology().getSiteCount());
+        warmUpGenerator(configuration.topology().getSiteCount(), /* polling= */ false);
         return writeResults(LoadRun.recordRun(() -> configuration, schedule.join(), load, console));
     }
 
@@ -81,7 +82,7 @@ public record Benchmark(
     }
 
     /** The measured cluster must see no traffic before the open, so the warm-up has a small cluster of its own. */
-    private void warmUpGenerator(int siteCount) throws IOException, InterruptedException {
+    private void warmUpGenerator(int siteCount, boolean polling) throws IOException, InterruptedException {
         if (!warmUp) {
             return;
         }
@@ -103,8 +104,7 @@ public record Benchmark(
         try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(START_TIMEOUT);
             LocalTarget target = new LocalTarget(cluster, options, FaultSchedule.EMPTY, console);
-            LoadRun.recordRun(target, Schedule.generate(workload), LoadOptions.createDefault("warm-up"), _ -> {})
-                    .close();
+            LoadRun.runWarmUp(target, Schedule.generate(workload), polling);
         }
         IoUtil.delete(options.directory().toFile(), /* ignoreFailures= */ false);
     }

@@ -82,11 +82,18 @@ final class LoadRun {
     static RunRecord recordRun(BenchmarkTarget target, Schedule schedule, LoadOptions options, Consumer<String> console)
             throws IOException, InterruptedException {
         try (Operator operator = new Operator(target.getConfiguration())) {
-            return new LoadRun(target, schedule, options, console, operator).runPhases();
+            return new LoadRun(target, schedule, options, console, operator).runPhases(/* polling= */ false);
         }
     }
 
-    private RunRecord runPhases() throws IOException, InterruptedException {
+    /** Runs a schedule only to compile the generator's code, with the way of waiting that the measured run will use. */
+    static void runWarmUp(BenchmarkTarget target, Schedule schedule, boolean polling) throws IOException, InterruptedException {
+        try (Operator operator = new Operator(target.getConfiguration())) {
+            new LoadRun(target, schedule, LoadOptions.createDefault("warm-up"), _ -> {}, operator).runPhases(polling).close();
+        }
+    }
+
+    private RunRecord runPhases(boolean polling) throws IOException, InterruptedException {
         VenueMapping mapping = provisionVenue();
         LoadGenerator generator = new LoadGenerator(target.getConfiguration(), schedule, mapping);
         RunClock clock;
@@ -97,6 +104,9 @@ final class LoadRun {
             ElectionCounter electionCounter = new ElectionCounter(operator);
             List<Integer> allCpus = CpuAffinity.getCurrentCpus();
             leaveCpusOfNodes(generator);
+            if (polling) {
+                generator.enablePolling();
+            }
             clock = createClock();
             generator.startLoad(clock);
             observations = new LoadObserver(target, operator, clock, schedule.durationNanos())

@@ -113,6 +113,13 @@ final class LoadLoop {
         }
     }
 
+    /** Makes this loop poll although it has no CPU of its own. */
+    void enablePolling() {
+        if (getUnsentCount() > 0) {
+            getEventLoop().execute(() -> spinning = true);
+        }
+    }
+
     void startLoad(RunClock clock) {
         log.getResponses().setOpenNanos(clock.openNanos());
         timed = true;
