@@ -10,8 +10,11 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 
 /** One event loop and the sessions that it owns. */
 @SuppressWarnings("FutureReturnValueIgnored") // The scan runs until the event loop ends.
@@ -25,6 +28,7 @@ final class SessionLoop {
     private final CallQueue calls;
     private final SessionTimers timers = new SessionTimers();
     private final SessionCodecs codecs = new SessionCodecs();
+    private final Map<List<InetSocketAddress>, Integer> lastHomeIndexes = new ConcurrentHashMap<>();
 
     SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext) {
         this.eventLoop = (SingleThreadIoEventLoop) eventLoop;
@@ -66,6 +70,13 @@ final class SessionLoop {
             @Override
             public int getNodeCount() {
                 return nodeAddresses.size();
+            }
+
+            /** Rotates from a random start. Independent draws would leave one gateway with a tenth more of the busy sessions. */
+            @Override
+            public int chooseHomeIndex(RandomGenerator random) {
+                return lastHomeIndexes.merge(
+                        nodeAddresses, random.nextInt(getNodeCount()), (last, unused) -> (last + 1) % getNodeCount());
             }
 
             @Override

@@ -1,11 +1,17 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MulberryException;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
 /** Opens byte streams to the nodes of one site. Listeners are called on the session's thread, never from these methods. */
 public interface Connector {
     int getNodeCount();
+
+    /** Returns the node that a new session prefers. */
+    default int chooseHomeIndex(RandomGenerator random) {
+        return random.nextInt(getNodeCount());
+    }
 
     /** Starts to connect to node {@code nodeIndex}, from 0 to {@code getNodeCount() - 1}. */
     Connection openConnection(int nodeIndex, Listener listener);

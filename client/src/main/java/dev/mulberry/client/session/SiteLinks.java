@@ -58,6 +58,7 @@ final class SiteLinks implements GatewayLink.Owner {
     private final Handler handler;
     private final FailoverTimeout timeout;
     private final int homeNodeIndex;
+    private final NodeRotation rotation;
 
     /** The active link, or until it has logged on, the first candidate for that role. */
     private @Nullable GatewayLink primary;
@@ -71,7 +72,6 @@ final class SiteLinks implements GatewayLink.Owner {
     private boolean active;
     private boolean closed;
     private int site = UNKNOWN_SITE;
-    private int nextNodeIndex;
     private int failureCount;
     private int refusalCount;
     private long primaryDueNanos;
@@ -94,10 +94,9 @@ final class SiteLinks implements GatewayLink.Owner {
         this.handler = handler;
         this.timeout = new FailoverTimeout(options.getFailoverTimeout(), nanoClock.getAsLong());
         LeaderRoute route = options.getLeaderRoute();
-        this.homeNodeIndex = route == null
-                ? random.nextInt(connector.getNodeCount())
-                : route.addressIndex() % connector.getNodeCount();
-        this.nextNodeIndex = homeNodeIndex;
+        this.homeNodeIndex =
+                route == null ? connector.chooseHomeIndex(random) : route.addressIndex() % connector.getNodeCount();
+        this.rotation = new NodeRotation(connector.getNodeCount(), homeNodeIndex, random);
         this.primaryDueNanos = nanoClock.getAsLong();
         this.spareDueNanos = primaryDueNanos + FIRST_LOGON_TIMEOUT_NANOS;
         this.urgentSpareDueNanos = spareDueNanos;
@@ -333,12 +332,8 @@ final class SiteLinks implements GatewayLink.Owner {
     }
 
     private GatewayLink openLink() {
-        int nodeIndex = nextNodeIndex;
-        if (primary != null && primary.getNodeIndex() == nodeIndex) {
-            nodeIndex = (nodeIndex + 1) % connector.getNodeCount();
-        }
-        nextNodeIndex = (nodeIndex + 1) % connector.getNodeCount();
-        return openLink(nodeIndex);
+        int nodeIndex = rotation.takeNextIndex();
+        return openLink(primary != null && primary.getNodeIndex() == nodeIndex ? rotation.takeNextIndex() : nodeIndex);
     }
 
     private GatewayLink openLink(int nodeIndex) {

@@ -1,7 +1,7 @@
 package dev.mulberry.testbed.bench;
 
-import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.record.RecordFiles;
@@ -50,7 +50,9 @@ public record Benchmark(
         console.accept("Starting " + options.getNodeIds().size() + " nodes in " + options.directory());
         RunReport report;
         try (LocalCluster cluster = LocalCluster.start(options)) {
-            warmUpGenerator(options.siteCount(), !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty());
+            warmUpGenerator(
+                    options.siteCount(),
+                    !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty());
             cluster.waitUntilReady(START_TIMEOUT);
             RunRecord record = recordLocalRun(new LocalTarget(cluster, options, faults, console));
             // The kernel takes seconds to free the nodes' memory, which the check need not wait for.

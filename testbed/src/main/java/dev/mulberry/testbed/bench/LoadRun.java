@@ -87,9 +87,12 @@ final class LoadRun {
     }
 
     /** Runs a schedule only to compile the generator's code, with the way of waiting that the measured run will use. */
-    static void runWarmUp(BenchmarkTarget target, Schedule schedule, boolean polling) throws IOException, InterruptedException {
+    static void runWarmUp(BenchmarkTarget target, Schedule schedule, boolean polling)
+            throws IOException, InterruptedException {
         try (Operator operator = new Operator(target.getConfiguration())) {
-            new LoadRun(target, schedule, LoadOptions.createDefault("warm-up"), _ -> {}, operator).runPhases(polling).close();
+            new LoadRun(target, schedule, LoadOptions.createDefault("warm-up"), _ -> {}, operator)
+                    .runPhases(polling)
+                    .close();
         }
     }
 
