@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to the gateway's SQLite file. Not thread-safe. */
 final class Database implements AutoCloseable {
-    /** Version 1 has the same tables, but no redo log beside it. */
-    private static final int FORMAT_VERSION = 2;
+    /** All versions have the same tables. Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. */
+    private static final int FORMAT_VERSION = 3;
 
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final List<String> SCHEMA = List.of(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the OrderID: the venue request id of its first version
  * @param liveRequestId the id under which the venue holds it; it changes when a trader's order is replaced
  * @param filledValue the sum of price times quantity over its fills
+ * @param inDoubtQuantity the part of its leaves that lost sites held, and that can never fill
  * @param termsEventId the event that put its current terms in force, or null before there is one
  */
 record FixOrder(
@@ -22,6 +23,7 @@ record FixOrder(
         State state,
         long filledQuantity,
         BigDecimal filledValue,
+        long inDoubtQuantity,
         @Nullable EventId termsEventId) {
     enum State {
         PENDING_NEW,
@@ -33,7 +35,7 @@ record FixOrder(
     }
 
     static FixOrder createPending(long id, String clOrdId, Terms terms) {
-        return new FixOrder(id, id, clOrdId, terms, State.PENDING_NEW, 0, BigDecimal.ZERO, null);
+        return new FixOrder(id, id, clOrdId, terms, State.PENDING_NEW, 0, BigDecimal.ZERO, 0, null);
     }
 
     long computeLeavesQuantity() {
@@ -53,12 +55,34 @@ record FixOrder(
     }
 
     FixOrder withState(State newState) {
-        return new FixOrder(id, liveRequestId, clOrdId, terms, newState, filledQuantity, filledValue, termsEventId);
+        return new FixOrder(
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                newState,
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                termsEventId);
     }
 
     FixOrder withTermsEvent(EventId eventId) {
         return new FixOrder(
-                id, liveRequestId, clOrdId, terms, getAcceptedState(), filledQuantity, filledValue, eventId);
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                getAcceptedState(),
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                eventId);
+    }
+
+    FixOrder withInDoubtQuantity(long quantity) {
+        return new FixOrder(
+                id, liveRequestId, clOrdId, terms, state, filledQuantity, filledValue, quantity, termsEventId);
     }
 
     /** Adds a fill, or removes one if {@code quantity} is negative. */
@@ -72,6 +96,7 @@ record FixOrder(
                 getAcceptedState(),
                 filledQuantity + quantity,
                 filledValue.add(value),
+                inDoubtQuantity,
                 termsEventId);
     }
 
@@ -84,6 +109,7 @@ record FixOrder(
                 state == State.PENDING_REPLACE ? State.ACCEPTED : state,
                 filledQuantity,
                 filledValue,
+                inDoubtQuantity,
                 termsEventId);
     }
 

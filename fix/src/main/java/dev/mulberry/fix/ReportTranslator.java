@@ -60,6 +60,9 @@ final class ReportTranslator {
             orders.getUnconfirmedFills().addFill(fill);
         }
         output.accept(Answers.describeFill(fill, order));
+        if (order != null) {
+            cancelIfExhausted(order);
+        }
     }
 
     void onReport(Report report) {
@@ -125,10 +128,11 @@ final class ReportTranslator {
                         order.terms().withPriceAndQuantity(report.price(), report.quantity()));
             case CANCEL_PENDING -> onCancelPending(order, request);
             case CANCELLED -> onCancelled(report, order, request);
-            default ->
-                output.accept(Answers.describeOrder(order, ExecType.RESTATED)
-                        .set(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER)
-                        .set(Text.FIELD, describeRestatement(report)));
+            case IN_DOUBT -> {
+                restateOrder(order, report);
+                cancelIfExhausted(orders.saveOrder(order.withInDoubtQuantity(report.quantity())));
+            }
+            default -> restateOrder(order, report);
         }
     }
 
@@ -187,6 +191,19 @@ final class ReportTranslator {
         }
     }
 
+    private void restateOrder(FixOrder order, Report report) {
+        output.accept(Answers.describeOrder(order, ExecType.RESTATED)
+                .set(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER)
+                .set(Text.FIELD, describeRestatement(report)));
+    }
+
+    /** The venue ends a posting without a report once all its leaves are in doubt. A cancel's answer tells the client. */
+    private void cancelIfExhausted(FixOrder order) {
+        if (order.canFill() && order.computeLeavesQuantity() <= order.inDoubtQuantity()) {
+            venue.cancelOrder(order);
+        }
+    }
+
     private void onCancelPending(FixOrder order, @Nullable FixRequest request) {
         if (order.canFill()
                 && order.state() != State.PENDING_CANCEL
@@ -234,6 +251,7 @@ final class ReportTranslator {
                                 .withState(order.state())
                         : order.withReplacement(liveRequestId, request.clOrdId(), terms));
         output.accept(nameRequest(Answers.describeOrder(replaced, ExecType.REPLACED), request, order));
+        cancelIfExhausted(replaced);
     }
 
     private void rejectRequest(FixRequest request, Reason reason, String detail) {

@@ -402,7 +402,13 @@ class FixGatewayTest {
     void whatWasLostWithASiteIsBustedOrCancelled() throws Exception {
         try (FixClient isolated = venue.logOn(2, venue.addAccount(AccountRole.TRADER), "");
                 FixClient repricing = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "");
-                FixClient cancelling = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "")) {
+                FixClient cancelling = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "");
+                FixClient inDoubt = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "")) {
+            // A posting that cannot be split stays whole at its home site.
+            String indivisibleBond = venue.addInstrument();
+            inDoubt.sendRequest("D", "11=offer|54=2|40=2|44=99.5|38=1|" + indivisibleBond);
+            inDoubt.expectMessage("150=0");
+            venue.awaitOffer(0, indivisibleBond, "99.5");
             String repricedBond = postReplicatedOffer(repricing);
             postReplicatedOffer(cancelling);
             venue.awaitOffer(2, bond, "99.5");
@@ -422,7 +428,7 @@ class FixGatewayTest {
             isolated.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
 
             isolated.expectMessage("35=8|150=H|39=4|14=0|151=0|19=" + execId);
-            for (FixClient movedDealer : List.of(repricing, cancelling)) {
+            for (FixClient movedDealer : List.of(repricing, cancelling, inDoubt)) {
                 movedDealer.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
                 while (!movedDealer.receiveMessage().contains("|150=4|")) {}
             }
