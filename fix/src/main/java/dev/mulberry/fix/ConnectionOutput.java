@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.mulberry.client.transport.TlsStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one connection's messages to its socket, once per transaction and after its commit. Owned by the event loop. */
+/**
+ * Writes one connection's messages to its socket, once per transaction and after its commit. The event loop adds them, and
+ * the socket thread writes them.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class ConnectionOutput {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionOutput.class);
@@ -26,10 +30,10 @@ final class ConnectionOutput {
     private long transactionNumber;
 
     /** Includes the bytes that wait for their commit. */
-    private long unsentBytes;
+    private final AtomicLong unsentBytes = new AtomicLong();
 
     private long writtenBytes;
-    private int largestWriteBytes;
+    private volatile int largestWriteBytes;
 
     ConnectionOutput(Channel channel, Store store, GroupCommit commit) {
         this.channel = channel;
@@ -48,26 +52,28 @@ final class ConnectionOutput {
             });
         }
         uncommittedText.append(message);
-        unsentBytes += message.length();
-        largestWriteBytes = Math.max(largestWriteBytes, uncommittedText.length());
+        unsentBytes.addAndGet(message.length());
+        if (uncommittedText.length() > largestWriteBytes) {
+            largestWriteBytes = uncommittedText.length();
+        }
     }
 
     /** Returns whether reports must wait until the client has read more. */
     boolean isBlocked() {
-        return unsentBytes >= BLOCKING_UNSENT_BYTES;
+        return unsentBytes.get() >= BLOCKING_UNSENT_BYTES;
     }
 
     private void writeBytes(byte[] bytes) {
         writtenBytes += bytes.length;
         // The answer to a ResendRequest is one write, which may exceed the limit however fast the client reads.
-        if (unsentBytes > MAX_UNSENT_BYTES + largestWriteBytes) {
+        if (unsentBytes.get() > MAX_UNSENT_BYTES + largestWriteBytes) {
             LOGGER.info("Disconnecting {}: it has not read {} bytes", channel.remoteAddress(), unsentBytes);
             channel.close();
         } else if (writtenBytes > TlsStream.MAX_BYTES_PER_KEY) {
             LOGGER.info("Disconnecting {}: its TLS key has reached its usage limit", channel.remoteAddress());
             channel.close();
         } else {
-            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> unsentBytes -= bytes.length);
+            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> unsentBytes.addAndGet(-bytes.length));
         }
     }
 }

@@ -30,7 +30,10 @@ import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
 import quickfix.field.Text;
 
-/** One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. */
+/**
+ * One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. Netty
+ * calls it on the socket thread, where it only queues work for the gateway's event loop.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class FixConnection extends SimpleChannelInboundHandler<String> implements Responder {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixConnection.class);
@@ -54,6 +57,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private int ageSeconds;
     private boolean disconnected;
 
+    /** Owned by the socket thread. */
+    private boolean logonReceived;
+
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
@@ -61,22 +67,24 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 () -> logOut(Reason.OVERLOADED + ": too many messages are queued; log on again to continue");
         this.output = new ConnectionOutput(channel, context.store(), context.commit());
         this.steps = new StepQueue(
-                channel.eventLoop(),
+                context.eventLoop(),
                 context.commit(),
                 paused -> channel.config().setAutoRead(!paused),
                 overflowAction);
         this.reportSteps =
-                new StepQueue(channel.eventLoop(), context.commit(), new ReportFlowControl(), overflowAction);
+                new StepQueue(context.eventLoop(), context.commit(), new ReportFlowControl(), overflowAction);
         reportSteps.addStep(() -> loggedOn, () -> {});
-        this.timer = channel.eventLoop()
+        this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
-        if (sessionId == null) {
-            context.commit().runStep(() -> authenticateClient(text));
-        } else if (bridge != null) {
+        if (!logonReceived) {
+            logonReceived = true;
+            steps.addStep(() -> authenticateClient(text));
+            steps.addStep(() -> Objects.requireNonNull(bridge).getVenueSession(), () -> completeLogon(text));
+        } else {
             CompletableFuture<?> lookup = lookUpInstrument(text);
             steps.addStep(() -> lookup, () -> receiveMessage(text, lookup));
         }
@@ -84,7 +92,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void channelInactive(ChannelHandlerContext handlerContext) {
-        context.commit().runStep(this::disconnect);
+        runAheadOfSteps(this::disconnect);
     }
 
     @Override
@@ -93,7 +101,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         String reason = cause instanceof CorruptedFrameException
                 ? String.valueOf(cause.getMessage())
                 : Objects.requireNonNullElse(cause.getCause(), cause).getClass().getSimpleName();
-        context.commit().runStep(() -> logOut(reason));
+        runAheadOfSteps(() -> logOut(reason));
     }
 
     @Override
@@ -126,6 +134,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         return String.valueOf(channel.remoteAddress());
     }
 
+    private void runAheadOfSteps(Runnable action) {
+        context.eventLoop().execute(() -> context.commit().runStep(action));
+    }
+
     private void authenticateClient(String logon) {
         LogonRequest request = new LogonRequest(logon, context.settings().cancelOnDisconnect());
         SessionID id = request.getSessionId();
@@ -143,10 +155,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);
-        steps.addStep(created::getVenueSession, () -> completeLogon(id, created, logon));
     }
 
-    private void completeLogon(SessionID id, VenueBridge venue, String logon) {
+    private void completeLogon(String logon) {
+        SessionID id = Objects.requireNonNull(sessionId);
+        VenueBridge venue = Objects.requireNonNull(bridge);
         if (venue.getVenueSession().isCompletedExceptionally()) {
             // The detail names nodes, which an unauthenticated client should not learn.
             logOut(getFailureReason(venue.getVenueSession()).name());

@@ -6,6 +6,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -16,11 +18,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A FIX 4.4 acceptor for one site. One event loop owns every connection and session; for more throughput, run several
- * gateways and divide the accounts among them.
+ * A FIX 4.4 acceptor for one site. One event loop owns every session, and a second thread their sockets and TLS. For more
+ * throughput, run several gateways and divide the accounts among them.
  *
  * <pre>
  * socket - FixConnection - SessionLayer - RequestTranslator - VenueRequests - venue
@@ -32,8 +35,9 @@ import java.util.concurrent.TimeUnit;
 public final class FixGateway implements AutoCloseable {
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    private final EventLoopGroup eventLoop =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("fix-loop"), NioIoHandler.newFactory());
+    private final EventLoop eventLoop = new DefaultEventLoop(new DefaultThreadFactory("fix-loop"));
+    private final EventLoopGroup socketLoop =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("fix-sockets"), NioIoHandler.newFactory());
     private final GatewayContext context;
     private final ChannelFuture listening;
 
@@ -41,13 +45,14 @@ public final class FixGateway implements AutoCloseable {
         GatewayContext shared = new GatewayContext(
                 settings,
                 MulberryClient.create(settings.authorityCertificateFile()),
+                eventLoop,
                 store,
                 new GroupCommit(store, eventLoop),
                 new HashMap<>(),
                 new HashMap<>());
         context = shared;
         listening = new ServerBootstrap()
-                .group(eventLoop)
+                .group(socketLoop)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -94,9 +99,10 @@ public final class FixGateway implements AutoCloseable {
     public void close() {
         context.commit().getTermination().cancel(false);
         context.client().close();
-        eventLoop
-                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .syncUninterruptibly();
+        for (EventLoopGroup loop : List.of(socketLoop, eventLoop)) {
+            loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .syncUninterruptibly();
+        }
         context.store().close();
     }
 }

@@ -3,6 +3,7 @@ package dev.mulberry.fix;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.session.ResumeToken;
 import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
 import quickfix.SessionID;
 
 /**
@@ -13,6 +14,7 @@ import quickfix.SessionID;
 record GatewayContext(
         FixSettings settings,
         MulberryClient client,
+        ScheduledExecutorService eventLoop,
         Store store,
         GroupCommit commit,
         Map<SessionID, FixConnection> connections,

@@ -40,7 +40,9 @@ class FixConnectionTest {
         FixSettings settings = new FixSettings(null, null, null, directory, null, List.of(), Duration.ofSeconds(1));
         channel.pipeline()
                 .addLast(new FixConnection(
-                        new GatewayContext(settings, null, store, commit, new HashMap<>(), new HashMap<>()), channel));
+                        new GatewayContext(
+                                settings, null, channel.eventLoop(), store, commit, new HashMap<>(), new HashMap<>()),
+                        channel));
     }
 
     @AfterEach
@@ -107,6 +109,7 @@ class FixConnectionTest {
 
     /** Waits for the redo log's thread, so that it never uses the channel at the same time as the test. */
     private void commitSteps() {
+        channel.runPendingTasks();
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         commit.runStep(() -> commit.deferOutput(() -> durable.complete(true)));
         commitTasks.remove().run();

@@ -27,7 +27,7 @@ class FixGatewayBenchmark {
     private static final int STEP_SECONDS = 3;
 
     /** The first three steps warm up the gateway. */
-    private static final int[] ORDER_RATES = {2_000, 4_000, 6_000, 1_000, 6_000, 12_000, 20_000};
+    private static final int[] ORDER_RATES = {2_000, 4_000, 6_000, 1_000, 6_000, 12_000, 20_000, 28_000};
 
     @Test
     void measureLatencyAtEachRate(@TempDir Path directory) throws Exception {
