@@ -12,6 +12,12 @@ public final class RecentTable {
     /** Entries join their buckets this many at a time, so that the cache misses overlap. Newer ones are scanned. */
     public static final int BATCH_SIZE = 32;
 
+    /** Requests expire a twentieth at a time. Spare pages cover that, and are freed as the table shrinks. */
+    private static final int LIVE_PAGES_PER_SPARE = 8;
+
+    /** A small table can free two pages at once, after a pause in its requests. */
+    private static final int MIN_SPARE_PAGE_COUNT = 2;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int FIRST_KEY = LAYOUT.addLong();
     private static final int SECOND_KEY = LAYOUT.addLong();
@@ -97,7 +103,8 @@ public final class RecentTable {
     public void evictOldest() {
         int row = getRow(evictedSequence.add(1));
         if (capacity >= entries.getRowsPerPage() && ((row + 1) & (entries.getRowsPerPage() - 1)) == 0) {
-            entries.discardPage(row);
+            entries.discardPage(
+                    row, MIN_SPARE_PAGE_COUNT + getCount() / entries.getRowsPerPage() / LIVE_PAGES_PER_SPARE);
         }
     }
 

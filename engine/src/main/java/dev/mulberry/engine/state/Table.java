@@ -28,9 +28,6 @@ public final class Table {
 
     private static final long[] EMPTY_PAGE = {};
 
-    /** Requests expire a second's worth at a time, and this many pages hold 262,144 of them. */
-    private static final int MAX_SPARE_PAGE_COUNT = 64;
-
     private final int width;
     private final int pageShift;
     private final int rowMask;
@@ -130,11 +127,14 @@ public final class Table {
         return getRowsPerBlock() * width;
     }
 
-    /** Zeroes the page of a written row, and keeps its memory for a later page unless a snapshot may still read it. */
-    void discardPage(int row) {
+    /** Zeroes the page of a written row. The memory of up to {@code maxSpareCount} such pages is kept for later ones. */
+    void discardPage(int row, int maxSpareCount) {
         long[] page = getStoredPage(row);
-        if (captures.isEmpty() && page.length == getPageLongs() && sparePages.size() < MAX_SPARE_PAGE_COUNT) {
+        if (captures.isEmpty() && page.length == getPageLongs()) {
             sparePages.push(page);
+        }
+        while (sparePages.size() > maxSpareCount) {
+            sparePages.pop();
         }
         pages[row >>> pageShift] = EMPTY_PAGE;
     }

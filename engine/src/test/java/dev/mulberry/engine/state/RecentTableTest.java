@@ -8,30 +8,30 @@ import org.junit.jupiter.api.Test;
 
 class RecentTableTest {
 
-    private static final int BURST_SIZE = 50_000;
+    private static final int BURST_SIZE = 20_000;
+    private static final int RETAINED_COUNT = 20 * BURST_SIZE;
 
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final RecentTable table = new RecentTable(new StateStore(), 1 << 17, 64);
+    private final RecentTable table = new RecentTable(new StateStore(), 1 << 19, 64);
     private long lastKey;
 
     @Test
     void reusesThePagesThatABurstOfEvictionsFrees() {
-        appendBurst();
-        replaceBursts(10);
+        replaceBursts(60);
 
         long previousBytes = threads.getCurrentThreadAllocatedBytes();
         replaceBursts(10);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - previousBytes;
 
         assertThat(allocatedBytes).isLessThan(Table.MAX_BLOCK_LONGS * Long.BYTES);
-        assertThat(table.find(0, lastKey - BURST_SIZE)).isEqualTo(RecentTable.ABSENT);
-        assertThat(table.find(0, lastKey - BURST_SIZE + 1)).isEqualTo(lastKey - BURST_SIZE + 1);
+        assertThat(table.find(0, lastKey - RETAINED_COUNT)).isEqualTo(RecentTable.ABSENT);
+        assertThat(table.find(0, lastKey - RETAINED_COUNT + 1)).isEqualTo(lastKey - RETAINED_COUNT + 1);
     }
 
     private void replaceBursts(int burstCount) {
         for (int burst = 0; burst < burstCount; burst++) {
             appendBurst();
-            while (table.getCount() > BURST_SIZE) {
+            while (table.getCount() > RETAINED_COUNT) {
                 table.evictOldest();
             }
         }
