@@ -84,3 +84,60 @@ recorded under rules version 1, and both builds emitted the same events.
 
 The price is memory. A posting's row fell from 240 to 168 bytes, but each book has a root of 1 KiB. By arithmetic, 1,000,000
 postings in 120,000 books take 291 MB instead of 240.
+
+## A second attempt at halving it
+
+The engine was still two thirds of a shard loop. **The goal of half the time was missed again**: the gain is 8 to 9%.
+
+The replay now appended to the history too, ran followers every 100 ms, and used ZGC on huge pages with the nodes' compiler
+options. *Hot* here is one site with one instrument at 150,000 orders/s. One build took from 1.4 to 4.6 µs on `open` as the host's
+load changed. Ratios within a process hold to about 1%, but another process compiles differently and can move them by 3 to 5%.
+
+Timer samples by instruction address (the virtual machine has no counters) fell on 220 KB of code. The 200 most frequent
+addresses had half of them. The largest were the first read of a posting's row (6%) and of its hash bucket (5%), and no other
+reached 2%. In C, a dependent read took 176 ns over 8 MiB and 220 to 310 ns over more, so the shared L3 cache holds almost nothing.
+Sixteen independent reads took 33 ns each.
+
+Each figure is the change in time against the build that it was added to, over two or three rounds. All builds emitted the same events.
+
+| Change | `open` | Hot | Kept |
+|---|---|---|---|
+| An import is hashed once, and an event's last bytes without a loop | -2% | | Yes |
+| The ends of all varints are found before any is decoded | -1 to -2% | | Yes |
+| A plain fill subtracts two sums instead of weighing the posting | 0 to -2% | | Yes |
+| The history's open block is a field | 0 to -1% | -5 to -6% with the three above | Yes |
+| A reprice skips the pending requests, and a remote order the book's timers | +1 to -2% | 0 to -1% | Yes |
+| The request table loads 32 buckets in a loop of its own | 0 to -2% | -2 to -4% | Yes |
+| Unrolled addition of weights | 0 to -2% | 0% | Yes |
+| A tree node's page is resolved once per change | 0 to -1% | -4 to -6% | Yes |
+| Prefetching in passes over an entry, or 1 KiB of a follower's entries | 0 to -2% | | No |
+| The same, decoding only the keys, over 1, 4 or 32 KiB | -2 to -3% | | No |
+| The same with branch-free loops, over 1 or 8 KiB (one round) | -3 to -4% | | No: a second parser, and a look-ahead in the replica |
+| Prefetching in passes for the amends of large entries only | | -3 to -5% | No: a second parser |
+| Loading a posting and its book together, before comparing their keys | 0 to -2% | +2 to +3% | No |
+| Remembering an index's last search | 0% | | No |
+| Caching the heads of the acknowledgement queues | 0% | | No |
+| One page lookup for two cells of a posting; one search for an order's book | -1 to +1% | 0 to +3% | No |
+| One range check per table read | 0 to -2% | +2 to +3% | No |
+
+We expected a quarter from prefetching. With its loads left out of the timing it gained 20 to 23%, which is thus the most that it
+can gain, and the loads cost nearly that at every window size. Java has no prefetch instruction, so a pass must wait for its loads,
+and it also runs for the many rows that are already cached.
+
+Four JVMs that shared one CPU compared options. The default inlining limits gained 3 to 4%, Agrona without bounds checks 2 to 4%,
+and no loop unrolling or range check elimination 0 to 2%.
+
+What is left is less work, not faster work. On a cluster, a leader's shard cost about twice a follower's, because each small entry
+starts with cold caches. `IMPORTED` is 22% of all events, and parking and releasing take about a tenth of the time. Changing those
+two needs a new rules version.
+
+## Deoptimization after the open
+
+The deoptimization logs of nine nodes named 13 branches of the engine that the warm-up had never taken. Five were in parking a deep
+book, which is the likely cause of a burst of latency that we had blamed on the number of reviews. Others were the first expiry of a
+request, the first reuse of a page and the first measured round trip. `EngineExercise` now runs three full-size engines for 65 s of
+virtual time, which costs about 2 s of CPU. Temporary counters showed that it reaches each of those conditions.
+
+The same exercise shows that the engine allocates nothing in a minute of steady state. A busy shard did allocate: requests expire a
+second's worth at a time, and a table kept only one of the freed pages. A fixed limit of 64 spare pages was wrong too, because every
+shard that had once been hot would have kept them. The limit now follows the table's size.

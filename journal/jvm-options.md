@@ -55,7 +55,8 @@ fewer import entries). The smaller units cost the engine 0 to 5%, and about 10% 
 cost it 12%, and was again rejected.
 
 The deoptimizations that remained were in small methods that everything inlines. The worst was the first checkpoint, which the
-warm-up had never reached. A first round with tiny buffers now does. The first eviction of a request by age still deoptimizes.
+warm-up had never reached. A first round with tiny buffers now does. The engine's late branches
+needed [an exercise of their own](engine-speed.md#deoptimization-after-the-open).
 
 ## Huge pages
 

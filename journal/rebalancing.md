@@ -96,3 +96,13 @@ Seed 100, 60 s:
 
 The last row meets both targets with the fewest refusals. On seed 2, which was not used for tuning, it has 98.16% local
 fills, 0.22% refused and 18.6 transfers.
+
+## Transfers of a growing book
+
+A ten-minute run of `open` had 2.8 transfers per 1,000 orders of the hot instrument, far more than short runs. Virtual time shows
+the same for one instrument at 30,000 orders/s: 0.4 over 20 s, 0.8 over 60 s, 2.3 over 200 s and 3.1 over 600 s. Local fills stay at
+100% and refusals at 0.
+
+Dealers post 1.1 times demand, so the book grows without end. Each move of the demand asks for a fixed fraction of it, and a push
+names at most 96 postings, so the pushes grow with the book until the rate limit bounds them. Not pushing to a site that already
+holds many seconds of demand would remove them. That needs a new rules version to save 0.2% of the events, and was not done.
