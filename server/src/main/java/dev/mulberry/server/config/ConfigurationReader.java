@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -134,6 +135,7 @@ final class ConfigurationReader {
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", coreCount == 1 ? 0 : 60, 0, 600)),
+                Duration.of(section.getInt("batch_interval_micros", 0, 0, 10_000), ChronoUnit.MICROS),
                 section.getStrings("jvm_options"));
     }
 

@@ -20,6 +20,7 @@ public record NodeResources(
         int logMebibytes,
         Duration historyRetention,
         Duration maxWarmUpTime,
+        Duration batchInterval,
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
     static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 5;

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
@@ -72,6 +73,7 @@ public final class LoopThread implements LoopContext, Transport {
     private long busySinceNanos;
 
     private long lastBusyNanos;
+    private long batchIntervalNanos;
 
     /** Null unless the thread has a CPU of its own. */
     private @Nullable SpinPolicy spinPolicy;
@@ -234,6 +236,11 @@ public final class LoopThread implements LoopContext, Transport {
         }
     }
 
+    /** Call on this thread. */
+    void setBatchIntervalNanos(long batchIntervalNanos) {
+        this.batchIntervalNanos = batchIntervalNanos;
+    }
+
     void stopThread() throws InterruptedException {
         running = false;
         wake();
@@ -317,6 +324,10 @@ public final class LoopThread implements LoopContext, Transport {
         lastBusyNanos = nowNanos - busySinceNanos;
         iterationMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(lastBusyNanos));
         busySinceNanos = 0;
+        if (lastBusyNanos < batchIntervalNanos) {
+            LockSupport.parkNanos(batchIntervalNanos - lastBusyNanos);
+            nowNanos = timeSource.getMonotonicNanos();
+        }
         return deadlineNanos <= nowNanos || !inbox.isEmpty()
                 ? NO_WAIT
                 : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
