@@ -72,7 +72,7 @@ final class SessionLoop {
                 return nodeAddresses.size();
             }
 
-            /** Rotates from a random start. Independent draws would leave one gateway with a tenth more of the busy sessions. */
+            // Rotates from a random start. Independent draws give one gateway a tenth more of the busy sessions.
             @Override
             public int chooseHomeIndex(RandomGenerator random) {
                 return lastHomeIndexes.merge(
