@@ -19,7 +19,7 @@
   </types>
 
   <sbe:message name="LeaderAnnouncement" id="1"
-               description="From a serving leader to every gateway loop and control loop of its site">
+               description="From a serving leader to every gateway loop of its site">
     <field name="group" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
   </sbe:message>

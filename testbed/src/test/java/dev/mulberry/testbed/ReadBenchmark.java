@@ -108,17 +108,20 @@ final class ReadBenchmark {
                 "status of an unknown order",
                 () -> trader.getRequestStatus(instruments.getFirst(), fillCount + 1L)
                         .join());
-        ReportCounts replayed = new ReportCounts();
-        printTime("replay of " + fillCount + " fills", () -> {
-            Session session =
-                    openSession(SessionOptions.of(dealerName, secret).withResumeToken(ResumeToken.BEGINNING), replayed);
-            replayed.get(ReportType.FILL).acquireUninterruptibly(fillCount);
-            session.close();
-        });
+        SessionOptions replay = SessionOptions.of(dealerName, secret).withResumeToken(ResumeToken.BEGINNING);
+        printTime("replay of " + fillCount + " fills", () -> replayFills(replay, fillCount));
+        printTime("replay with a window of 1 MiB", () -> replayFills(replay.withReportWindow(1 << 20), fillCount));
         printTime("mass cancel of " + postingCount + " postings", () -> {
             dealer.send(MassCancel.ofAllInstruments(postingCount + 1L));
             counts.get(ReportType.CANCELLED).acquireUninterruptibly(postingCount);
         });
+    }
+
+    private void replayFills(SessionOptions options, int fillCount) {
+        ReportCounts replayed = new ReportCounts();
+        Session session = openSession(options, replayed);
+        replayed.get(ReportType.FILL).acquireUninterruptibly(fillCount);
+        session.close();
     }
 
     /** The first instrument takes 30% of the orders. */

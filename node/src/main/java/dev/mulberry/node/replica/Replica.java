@@ -272,7 +272,6 @@ public final class Replica {
         }
     }
 
-    /** Publishes the status on this node and, if this replica leads, announces that to the whole site. */
     void publishStatus() {
         host.getStatuses()
                 .publishStatus(new ReplicaStatus(
@@ -284,7 +283,11 @@ public final class Replica {
                         history.isComplete(),
                         snapshotFile.getDurableIndex(),
                         appliedBytes));
-        if (leader) {
+    }
+
+    /** Tells the site's gateways, if this replica leads a shard. */
+    void announceLeadership() {
+        if (leader && group != Topology.CONTROL_GROUP) {
             sender.announceLeadership(raftGroup.getTerm());
         }
     }
@@ -358,6 +361,7 @@ public final class Replica {
             incrementCounter(serving ? "leaderships_gained" : "leaderships_lost");
             stateMachine.onLeadershipChanged(serving);
             publishStatus();
+            announceLeadership();
             requestPoll();
         }
     }

@@ -212,6 +212,10 @@ public final class ReplicaHost implements Loop {
             if (index % STATUS_TICK_COUNT == statusPhase) {
                 replicas.get(index).publishStatus();
             }
+            // All in one tick, so that each recipient wakes once for them.
+            if (statusPhase == 0) {
+                replicas.get(index).announceLeadership();
+            }
         }
     }
 }

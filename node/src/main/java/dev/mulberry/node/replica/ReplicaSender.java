@@ -37,7 +37,7 @@ final class ReplicaSender {
         send(Address.toBulk(getAddressOn(nodeId)), sendBuffer, 0, TransferCodec.encode(message, sendBuffer));
     }
 
-    /** Tells every gateway loop and control loop of the site that this replica leads in {@code term}. */
+    /** Tells every gateway loop of the site that this replica leads in {@code term}. */
     void announceLeadership(long term) {
         int length = new LeaderAnnouncementEncoder()
                 .wrapAndApplyHeader(sendBuffer, 0, new MessageHeaderEncoder())
@@ -46,7 +46,6 @@ final class ReplicaSender {
                 .limit();
         for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
             send(Address.ofGateway(nodeId, Address.ALL), sendBuffer, 0, length);
-            send(Address.ofControl(nodeId), sendBuffer, 0, length);
         }
     }
 
