@@ -87,7 +87,7 @@ postings in 120,000 books take 291 MB instead of 240.
 
 ## A second attempt at halving it
 
-The engine was still two thirds of a shard loop. **The goal of half the time was missed again**: the gain is 8 to 9%.
+The engine was still two thirds of a shard loop. **The goal of half the time was missed again**: the gain is 7 to 9%.
 
 The replay now appended to the history too, ran followers every 100 ms, and used ZGC on huge pages with the nodes' compiler
 options. *Hot* here is one site with one instrument at 150,000 orders/s. One build took from 1.4 to 4.6 µs on `open` as the host's
@@ -136,7 +136,9 @@ two needs a new rules version.
 The deoptimization logs of nine nodes named 13 branches of the engine that the warm-up had never taken. Five were in parking a deep
 book, which is the likely cause of a burst of latency that we had blamed on the number of reviews. Others were the first expiry of a
 request, the first reuse of a page and the first measured round trip. `EngineExercise` now runs three full-size engines for 65 s of
-virtual time, which costs about 2 s of CPU. Temporary counters showed that it reaches each of those conditions.
+virtual time, which costs about 2 s of CPU. In one run each at 150,000 orders/s, the engine's traps under load on nine nodes fell
+from 95 to 11. Nine of those were the first empty queue of parking reviews, whose branch was then removed without another run. The
+effect on latency was not measured alone.
 
 The same exercise shows that the engine allocates nothing in a minute of steady state. A busy shard did allocate: requests expire a
 second's worth at a time, and a table kept only one of the freed pages. A fixed limit of 64 spare pages was wrong too, because every

@@ -1,7 +1,5 @@
 package dev.mulberry.engine.policy;
 
-import static dev.mulberry.engine.state.Table.NO_ROW;
-
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.Postings;
@@ -130,8 +128,9 @@ final class Parker {
     }
 
     private void updateNextReview() {
-        int head = reviewQueue.getHead();
-        nextReviewNanos.set(head == NO_ROW ? Long.MAX_VALUE : reviewNanos.get(reviewQueue.getInt(head, 0), 0));
+        long dueNanos = reviewNanos.get(reviewQueue.getInt(reviewQueue.getHead(), 0), 0);
+        // An empty queue reads as 0, which becomes Long.MAX_VALUE. A branch that rare would discard compiled code.
+        nextReviewNanos.set(Math.max(dueNanos, (dueNanos - 1) >>> 1));
     }
 
     private double getKeptFraction() {
