@@ -14,10 +14,10 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds, in virtual time, how long any order waits when a node that leads shards and serves sessions fails under load. */
 class FailoverStallTest {
@@ -32,18 +32,9 @@ class FailoverStallTest {
         DRAIN
     }
 
-    private final Simulation simulation =
-            Simulation.start(new ClusterSettings(List.of(4), 3, 4, false, new NodeSettings(1, 1, 4 << 20, 32)));
-    private final SimulatedNode node = simulation.getNode("a1");
+    private Simulation simulation;
+    private SimulatedNode node;
     private StallProbe probe;
-
-    @BeforeEach
-    void removeTheSpareNodeAndStartLoad() {
-        runCommand("node.remove", "a4");
-        simulation.runFor(Duration.ofSeconds(20));
-        probe = new StallProbe(simulation);
-        measureMaxLatency();
-    }
 
     @AfterEach
     void verifyPromises() {
@@ -52,8 +43,20 @@ class FailoverStallTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KILL, 20", "POWER_LOSS, 300", "PAUSE, 300", "CUT_OFF_FROM_PEERS, 300", "DRAIN, 20"})
-    void faultDelaysNoOrderBeyondItsBound(NodeFault fault, int maxMillis) {
+    @CsvSource({
+        "false, KILL, 20",
+        "false, POWER_LOSS, 300",
+        "false, PAUSE, 300",
+        "false, CUT_OFF_FROM_PEERS, 300",
+        "false, DRAIN, 20",
+        "true, KILL, 20",
+        "true, POWER_LOSS, 110",
+        "true, PAUSE, 110",
+        "true, CUT_OFF_FROM_PEERS, 200",
+        "true, DRAIN, 20"
+    })
+    void faultDelaysNoOrderBeyondItsBound(boolean fastFailureDetection, NodeFault fault, int maxMillis) {
+        startLoad(fastFailureDetection);
         switch (fault) {
             case KILL -> node.kill();
             case POWER_LOSS -> node.cutPower();
@@ -65,8 +68,10 @@ class FailoverStallTest {
         assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(maxMillis));
     }
 
-    @Test
-    void powerLossWhileReplicasMoveStallsForLessThan300Milliseconds() {
+    @ParameterizedTest
+    @CsvSource({"false, 300", "true, 150"})
+    void powerLossWhileReplicasMoveDelaysNoOrderBeyondItsBound(boolean fastFailureDetection, int maxMillis) {
+        startLoad(fastFailureDetection);
         runCommand("node.add", "a4");
         simulation.runUntil(
                 "a group has four voters",
@@ -80,11 +85,12 @@ class FailoverStallTest {
 
         node.cutPower();
 
-        assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(300));
+        assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(maxMillis));
     }
 
     @Test
     void rebuildOfAWipedNodeDelaysNoOrder() {
+        startLoad(/* fastFailureDetection= */ false);
         node.replaceDisk(new MemoryFileSystem());
         measureMaxLatency();
 
@@ -94,8 +100,10 @@ class FailoverStallTest {
         assertThat(measureMaxLatency()).isLessThan(UNNOTICED_LATENCY);
     }
 
-    @Test
-    void neitherAPauseOfTheWholeHostNorTheEndOfTheLoadCausesAnElection() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherAPauseOfTheWholeHostNorTheEndOfTheLoadCausesAnElection(boolean fastFailureDetection) {
+        startLoad(fastFailureDetection);
         long leadershipCount = countLeaderships();
 
         for (int pauseMillis = 60; pauseMillis < 500; pauseMillis += 35) {
@@ -113,6 +121,7 @@ class FailoverStallTest {
 
     @Test
     void pauseOfOneNodeFor200MillisecondsCausesNoElection() {
+        startLoad(/* fastFailureDetection= */ false);
         long leadershipCount = countLeaderships();
         for (SimulatedNode pausedNode : simulation.getNodes("a")) {
             Fault pause = pausedNode.pause();
@@ -126,6 +135,7 @@ class FailoverStallTest {
 
     @Test
     void leaderThatResumesLastAfterAPauseOfTheWholeHostKeepsLeading() {
+        startLoad(/* fastFailureDetection= */ false);
         long leadershipCount = countLeaderships();
         List<Fault> pauses =
                 simulation.getNodes("a").stream().map(SimulatedNode::pause).toList();
@@ -141,6 +151,7 @@ class FailoverStallTest {
 
     @Test
     void sessionsReturnUnnoticedToARestartedNodeOnceItIsWarm() {
+        startLoad(/* fastFailureDetection= */ false);
         node.kill();
         measureMaxLatency();
         node.start();
@@ -155,6 +166,16 @@ class FailoverStallTest {
 
         assertThat(measureMaxLatency()).isLessThan(UNNOTICED_LATENCY);
         assertThat(resumedSessions.sum()).isPositive();
+    }
+
+    private void startLoad(boolean fastFailureDetection) {
+        NodeSettings settings = new NodeSettings(1, 1, 4 << 20, 32, Duration.ZERO, false, fastFailureDetection);
+        simulation = Simulation.start(new ClusterSettings(List.of(4), 3, 4, false, settings));
+        node = simulation.getNode("a1");
+        runCommand("node.remove", "a4");
+        simulation.runFor(Duration.ofSeconds(20));
+        probe = new StallProbe(simulation);
+        measureMaxLatency();
     }
 
     private long countLeaderships() {

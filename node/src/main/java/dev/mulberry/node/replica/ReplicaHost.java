@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
@@ -47,6 +48,7 @@ public final class ReplicaHost implements Loop {
     private final boolean[] awaitsDurability = new boolean[Topology.CONTROL_GROUP + 1];
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
     private final ApplyScheduler applyScheduler;
+    private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
     private long durablePosition;
@@ -85,7 +87,12 @@ public final class ReplicaHost implements Loop {
                 : Address.getIndex(destination);
         Replica replica = group < replicasByGroup.length ? replicasByGroup[group] : null;
         if (replica != null && Address.getSite(source) == node.getSite()) {
-            replica.onMessage(Address.getNodeId(source), buffer, offset, length, getNowNanos());
+            long nowNanos = getNowNanos();
+            if (node.getSettings().fastFailureDetection()
+                    && MessageHeaders.getSchemaId(buffer, offset, length) == RaftGroup.SCHEMA_ID) {
+                failureDetector.recordMessage(Address.getNodeId(source), nowNanos);
+            }
+            replica.onMessage(Address.getNodeId(source), buffer, offset, length, nowNanos);
         }
     }
 
@@ -105,7 +112,7 @@ public final class ReplicaHost implements Loop {
             runMaintenance(nowNanos);
         }
         getCheckpointer().poll(nowNanos);
-        long deadlineNanos = nextMaintenanceNanos;
+        long deadlineNanos = Math.min(nextMaintenanceNanos, failureDetector.poll(nowNanos));
         for (int index = 0; index < replicas.size(); index++) {
             if (deadlinesNanos[index] <= nowNanos) {
                 pollReplica(index, nowNanos);
@@ -170,6 +177,16 @@ public final class ReplicaHost implements Loop {
 
     long getNowNanos() {
         return loop.getTimeSource().getMonotonicNanos();
+    }
+
+    private boolean onPeerSuspected(int nodeId) {
+        boolean isFollowed =
+                replicas.stream().anyMatch(replica -> replica.getRaftGroup().getLeaderId() == nodeId);
+        if (isFollowed) {
+            node.getCounters().getCounter("leaders_suspected").increment();
+            onPeerDisconnected(nodeId);
+        }
+        return isFollowed;
     }
 
     private void pollReplica(int index, long nowNanos) {

@@ -11,6 +11,9 @@ import java.time.Duration;
  * @param historyRetention how long events stay in the history before they are archived; zero keeps them all
  * @param backgroundApply whether followers apply their entries on a background thread of each shard loop. That frees two
  *     thirds of the loop's engine time, but needs a spare core for every two loops; see journal/deferred-apply.md
+ * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens the
+ *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
+ *     on for dedicated machines. See journal/failure-detection.md
  */
 public record NodeSettings(
         int shardLoopCount,
@@ -18,9 +21,10 @@ public record NodeSettings(
         long logBytes,
         int bufferScale,
         Duration historyRetention,
-        boolean backgroundApply) {
+        boolean backgroundApply,
+        boolean fastFailureDetection) {
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
-        this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false);
+        this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false, false);
     }
 
     /** Returns {@code productionSize} divided by {@link #bufferScale}, and at least {@code minimumSize}. */

@@ -131,6 +131,7 @@ final class ConfigurationReader {
                 section.getInt("shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), 1, MAX_LOOP_COUNT),
                 section.getInt("gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), 1, MAX_LOOP_COUNT),
                 section.getBoolean("background_apply", coreCount >= NodeResources.MIN_BACKGROUND_APPLY_CORE_COUNT),
+                section.getBoolean("fast_failure_detection", false),
                 section.getInt("heap_mib", 2560, 256, 1 << 20),
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),

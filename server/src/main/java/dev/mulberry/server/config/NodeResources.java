@@ -16,6 +16,7 @@ public record NodeResources(
         int shardLoopCount,
         int gatewayLoopCount,
         boolean backgroundApply,
+        boolean fastFailureDetection,
         int heapMebibytes,
         int logMebibytes,
         Duration historyRetention,
@@ -50,7 +51,13 @@ public record NodeResources(
 
     public NodeSettings getNodeSettings() {
         return new NodeSettings(
-                shardLoopCount, gatewayLoopCount, (long) logMebibytes << 20, 1, historyRetention, backgroundApply);
+                shardLoopCount,
+                gatewayLoopCount,
+                (long) logMebibytes << 20,
+                1,
+                historyRetention,
+                backgroundApply,
+                fastFailureDetection);
     }
 
     /** Returns the number of loops on the order path, which is all but the control loop. */

@@ -107,7 +107,8 @@ final class ThrowawayCluster implements PeerDirectory {
                     round.logBytes(),
                     round.bufferScale(),
                     Duration.ZERO,
-                    node.resources().backgroundApply());
+                    node.resources().backgroundApply(),
+                    /* fastFailureDetection= */ false);
             FileSystem fileSystem = new MemoryFileSystem();
             Node.bootstrap(fileSystem, node.nodeId(), SiteIdentity.UNRECORDED, getTopology(), settings);
             NodeConfig config = new NodeConfig(node.nodeId(), getTopology(), settings, operatorHash);

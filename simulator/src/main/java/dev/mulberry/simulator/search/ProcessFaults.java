@@ -71,7 +71,8 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 settings.logBytes(),
                 settings.bufferScale(),
                 settings.historyRetention(),
-                settings.backgroundApply()));
+                settings.backgroundApply(),
+                settings.fastFailureDetection()));
         return stopNodes(List.of(node), SimulatedNode::kill);
     }
 }

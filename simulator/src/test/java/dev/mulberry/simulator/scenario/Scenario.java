@@ -50,7 +50,7 @@ abstract class Scenario {
 
     /** Starts with a retention period of one second, and files so small that a few hundred fills are archived. */
     final void startClusterWithRetention() {
-        NodeSettings retaining = new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false);
+        NodeSettings retaining = new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false, false);
         startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeSettings(retaining), 1, null));
     }
 
