@@ -1,19 +1,11 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.replica.TransferMessage.HistoryData;
-import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
-import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.HistoryPage;
-import dev.mulberry.storage.history.HistoryQuery;
-import dev.mulberry.storage.history.OriginLog;
-import java.util.AbstractList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Answers other replicas' requests for this replica's snapshot and history. */
 final class TransferServer {
@@ -25,9 +17,7 @@ final class TransferServer {
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
     private final int chunkBytes;
-
-    /** The peers whose history page is being read. Their retries would only make a slow disk slower. */
-    private final Set<Integer> readerNodeIds = new HashSet<>();
+    private final Map<Integer, HistorySender> historySendersByPeerId = new HashMap<>();
 
     TransferServer(Replica replica, ReplicaHost host, SnapshotFile snapshotFile, ReplicaHistory history) {
         this.replica = replica;
@@ -57,33 +47,10 @@ final class TransferServer {
     }
 
     void onHistoryRequest(int senderId, HistoryRequest request) {
-        int origin = request.origin();
-        if (!history.hasOrigin(origin) || !readerNodeIds.add(senderId)) {
-            return;
+        if (history.hasOrigin(request.origin())) {
+            historySendersByPeerId
+                    .computeIfAbsent(senderId, _ -> new HistorySender(replica, history, senderId, chunkBytes))
+                    .onRequest(request);
         }
-        OriginLog log = history.getFiles().getLog(origin);
-        log.read(HistoryQuery.ofRange(request.fromIndex(), log.getLastIndex(), chunkBytes), page -> {
-            readerNodeIds.remove(senderId);
-            if (page.getEventCount() > 0) {
-                replica.sendTransferMessage(senderId, new HistoryData(origin, viewEvents(page)));
-            } else if (page.getStatus() == HistoryPage.Status.EXPIRED) {
-                replica.sendTransferMessage(senderId, new HistoryExpired(origin, log.getStartPosition()));
-            }
-        });
-    }
-
-    /** Returns a list without copying: each element is valid until the next is read. */
-    private static List<HistoryEvent> viewEvents(HistoryPage page) {
-        return new AbstractList<>() {
-            @Override
-            public HistoryEvent get(int index) {
-                return page.getEvent(index);
-            }
-
-            @Override
-            public int size() {
-                return page.getEventCount();
-            }
-        };
     }
 }

@@ -1,0 +1,94 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.replica.TransferMessage.HistoryData;
+import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryPage;
+import dev.mulberry.storage.history.HistoryQuery;
+import dev.mulberry.storage.history.OriginLog;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends one replica's history to one peer, a few pages ahead of its requests. At one page per round trip, a slow network
+ * would copy the hot shard's history little faster than it grows.
+ *
+ * <p>A request for the event after a page in flight acknowledges that page. Any other request restarts the stream. Only one
+ * page is read at a time, so repeated requests do not make a slow disk slower.
+ */
+final class HistorySender {
+    private static final int WINDOW_PAGE_COUNT = 8;
+
+    /** The index after each unacknowledged page, oldest first. */
+    private final ArrayDeque<Long> pageEndIndexes = new ArrayDeque<>();
+
+    private final Replica replica;
+    private final ReplicaHistory history;
+    private final int peerId;
+    private final int pageBytes;
+    private int origin;
+    private long nextIndex;
+    private boolean reading;
+
+    HistorySender(Replica replica, ReplicaHistory history, int peerId, int pageBytes) {
+        this.replica = replica;
+        this.history = history;
+        this.peerId = peerId;
+        this.pageBytes = pageBytes;
+    }
+
+    void onRequest(HistoryRequest request) {
+        if (request.origin() == origin && pageEndIndexes.contains(request.fromIndex())) {
+            pageEndIndexes.removeIf(endIndex -> endIndex <= request.fromIndex());
+        } else {
+            pageEndIndexes.clear();
+            origin = request.origin();
+            nextIndex = request.fromIndex();
+        }
+        readNextPage();
+    }
+
+    private void readNextPage() {
+        OriginLog log = history.getFiles().getLog(origin);
+        if (reading || pageEndIndexes.size() >= WINDOW_PAGE_COUNT || nextIndex > log.getLastIndex()) {
+            return;
+        }
+        reading = true;
+        int readOrigin = origin;
+        long readIndex = nextIndex;
+        log.read(HistoryQuery.ofRange(nextIndex, log.getLastIndex(), pageBytes), page -> {
+            reading = false;
+            if (readOrigin != origin || readIndex != nextIndex) {
+                readNextPage();
+            } else if (page.getEventCount() > 0) {
+                sendPage(page);
+                readNextPage();
+            } else if (page.getStatus() == HistoryPage.Status.EXPIRED) {
+                replica.sendTransferMessage(peerId, new HistoryExpired(origin, log.getStartPosition()));
+            }
+        });
+    }
+
+    private void sendPage(HistoryPage page) {
+        replica.sendTransferMessage(peerId, new HistoryData(origin, viewEvents(page)));
+        nextIndex += page.getEventCount();
+        pageEndIndexes.add(nextIndex);
+    }
+
+    /** Returns a list without copying: each element is valid until the next is read. */
+    private static List<HistoryEvent> viewEvents(HistoryPage page) {
+        return new AbstractList<>() {
+            @Override
+            public HistoryEvent get(int index) {
+                return page.getEvent(index);
+            }
+
+            @Override
+            public int size() {
+                return page.getEventCount();
+            }
+        };
+    }
+}
