@@ -199,6 +199,12 @@ public final class RaftGroup {
         return getConfiguration().isMember(state.nodeId);
     }
 
+    /** Returns whether the group counts on this replica as a voter, which a log that was lost cannot show. */
+    public boolean isRecoveringVoter() {
+        RecoverySurvey survey = state.getRole().getSurvey();
+        return survey == null ? state.recovery.isUnrecoveredVoter() : survey.isVoter();
+    }
+
     /** Returns the newest configuration in the log, committed or not. */
     public Configuration getConfiguration() {
         return state.log.getConfiguration();

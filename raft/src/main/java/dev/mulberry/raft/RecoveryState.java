@@ -13,6 +13,7 @@ final class RecoveryState {
     private final long incarnation;
 
     private @Nullable LogPosition floor;
+    private boolean surveyedAsVoter;
     private boolean recovered;
     private boolean logLost;
     private boolean rollbackPossible = true;
@@ -27,13 +28,15 @@ final class RecoveryState {
         return incarnation;
     }
 
-    void setFloor(LogPosition position) {
+    void setFloor(LogPosition position, boolean voter) {
+        surveyedAsVoter = voter;
         logLost = isLogLost();
         floor = position;
     }
 
     void clearFloor() {
         floor = null;
+        surveyedAsVoter = false;
         recovered = false;
         rollbackPossible = true;
     }
@@ -47,6 +50,11 @@ final class RecoveryState {
             recovered = reachesFloor(log.getPosition(persistent.getDurableIndex()));
         }
         return recovered;
+    }
+
+    /** Returns whether the other voters count this replica as one, and it has yet to recover. */
+    boolean isUnrecoveredVoter() {
+        return surveyedAsVoter && !isRecovered();
     }
 
     void markLogDamaged() {

@@ -62,6 +62,10 @@ final class RecoverySurvey {
         return newestPrefix.configuration().isMember(state.nodeId);
     }
 
+    boolean isVoter() {
+        return newestPrefix.configuration().isVoter(state.nodeId);
+    }
+
     long getHighestTerm() {
         return getVoterAnswers().stream().mapToLong(RecoveryAnswer::term).reduce(state.persistent.getTerm(), Math::max);
     }
@@ -136,8 +140,7 @@ final class RecoverySurvey {
         List<RecoveryAnswer> voterAnswers = getVoterAnswers();
         if (voterAnswers.stream().filter(RecoveryAnswer::recovered).count() >= configuration.getMajorityCount()) {
             completeSurvey();
-        } else if (configuration.isVoter(state.nodeId)
-                && voterAnswers.size() == getOtherVoters().size()) {
+        } else if (isVoter() && voterAnswers.size() == getOtherVoters().size()) {
             long lostCount =
                     voterAnswers.stream().filter(RecoveryAnswer::logLost).count() + 1;
             majorityLost = state.recovery.isLogLost() && lostCount >= configuration.getMajorityCount();
@@ -160,9 +163,11 @@ final class RecoverySurvey {
 
     private void completeSurvey() {
         List<RecoveryAnswer> voterAnswers = getVoterAnswers();
-        state.recovery.setFloor(voterAnswers.stream()
-                .map(answer -> answer.durablePrefix().getPosition())
-                .reduce(SnapshotMetadata.EMPTY.getPosition(), LogPosition::max));
+        state.recovery.setFloor(
+                voterAnswers.stream()
+                        .map(answer -> answer.durablePrefix().getPosition())
+                        .reduce(SnapshotMetadata.EMPTY.getPosition(), LogPosition::max),
+                isVoter());
         state.recovery.setRollbackPossible(
                 isLossAccepted() || voterAnswers.stream().allMatch(RecoveryAnswer::rollbackPossible));
         complete = true;

@@ -277,7 +277,7 @@ public final class Replica {
                 .publishStatus(new ReplicaStatus(
                         group,
                         raftGroup.getStatus(),
-                        raftGroup.isMember(),
+                        raftGroup.isMember() || raftGroup.isRecoveringVoter(),
                         leader,
                         leader && stateMachine.isAwaitingRollbackCheck(),
                         history.isComplete(),

@@ -5,6 +5,7 @@ import dev.mulberry.raft.RaftStatus;
 /**
  * An immutable view of one replica, for operators and placement.
  *
+ * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters
  * @param leader whether it serves as the group's leader
  * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered
  * @param historyComplete false while it fetches missing or damaged history from its peers
