@@ -35,6 +35,9 @@ public final class ReplicaHost implements Loop {
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
 
+    /** Each handover costs the new leader its unapplied entries and every gateway a new subscription, so they are spaced. */
+    private static final int DRAINED_REPLICAS_PER_TICK = 2;
+
     private final NodeContext node;
     private final LoopContext loop;
     private final ReplicaStorage storage;
@@ -55,6 +58,7 @@ public final class ReplicaHost implements Loop {
     private long diskProgressNanos;
     private long nextMaintenanceNanos;
     private int statusPhase;
+    private int drainedReplicaCount;
 
     public ReplicaHost(NodeContext node, LoopContext loop, ReplicaStorage storage, ReplicaStatusTable statuses) {
         this.node = node;
@@ -219,13 +223,14 @@ public final class ReplicaHost implements Loop {
     private void runMaintenance(long nowNanos) {
         nextMaintenanceNanos = Loop.computeNextTick(nowNanos, MAINTENANCE_INTERVAL_NANOS);
         boolean nodeHealthy = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS
-                && !node.isDraining()
                 && !node.isWarmingUp()
                 && !node.isDiskNearlyFull()
                 && node.getClockGuard().mayStamp();
+        drainedReplicaCount =
+                node.isDraining() ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK) : 0;
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
         for (int index = 0; index < replicas.size(); index++) {
-            replicas.get(index).runMaintenance(nodeHealthy);
+            replicas.get(index).runMaintenance(nodeHealthy && index >= drainedReplicaCount);
             if (index % STATUS_TICK_COUNT == statusPhase) {
                 replicas.get(index).publishStatus();
             }
