@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.os.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -80,11 +81,18 @@ final class NodeProcess {
                 node.getName(),
                 Long.toString(clockOffsetMillis),
                 Boolean.toString(bootstrap));
-        process = new ProcessBuilder(
-                        JavaCommand.buildCommand(node.resources().getJvmOptions(), SupervisedNode.class, arguments))
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(logFile.toFile()))
-                .start();
+        // A node that restarts under load starts and warms up on its own CPUs, not on those of the others' log writers.
+        List<Integer> previousCpus = CpuAffinity.getCurrentCpus();
+        CpuAffinity.restrictCurrentThread(bootstrap ? previousCpus : node.cpus().loopCpus());
+        try {
+            process = new ProcessBuilder(
+                            JavaCommand.buildCommand(node.resources().getJvmOptions(), SupervisedNode.class, arguments))
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                    .start();
+        } finally {
+            CpuAffinity.restrictCurrentThread(previousCpus);
+        }
     }
 
     synchronized void killProcess() {
@@ -127,9 +135,14 @@ final class NodeProcess {
         }
     }
 
-    synchronized void wipeDisk() {
+    /** Only renames the directory. Freeing its blocks would stall the commits of every node on this disk for 90 ms. */
+    synchronized void wipeDisk() throws IOException {
         killProcess();
-        IoUtil.delete(node.dataDirectory().toFile(), false);
+        if (Files.exists(node.dataDirectory())) {
+            Path wipedDirectory = node.dataDirectory().resolveSibling(node.getName() + ".wiped");
+            IoUtil.delete(wipedDirectory.toFile(), false);
+            Files.move(node.dataDirectory(), wipedDirectory);
+        }
     }
 
     synchronized void saveDisk() throws IOException {
