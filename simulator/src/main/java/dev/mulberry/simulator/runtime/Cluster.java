@@ -30,6 +30,7 @@ public final class Cluster {
     private final Recorder recorder;
     private final Network network;
     private final Function<Shard, List<ShardService>> observerFactory;
+    private int sessionCount;
 
     /** Creates bootstrapped, stopped nodes. {@code observerFactory} attaches the checkers to each shard replica. */
     public Cluster(
@@ -147,5 +148,9 @@ public final class Cluster {
     private @Nullable NodeProcess findProcess(int nodeId) {
         SimulatedNode node = nodesById.get(nodeId);
         return node == null ? null : node.getProcess();
+    }
+
+    int takeSessionNumber() {
+        return sessionCount++;
     }
 }

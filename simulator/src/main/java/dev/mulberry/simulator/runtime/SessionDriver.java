@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
 /** The client library's event loop: it connects a production session to simulated nodes, and polls it. */
@@ -27,6 +28,9 @@ public final class SessionDriver {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
         SessionOptions options = SessionOptions.of(account, Cluster.SECRET).withConnectTimeout(Duration.ofHours(1));
+        if (cluster.getSettings().nodeSettings().fastFailureDetection()) {
+            options = options.withFailoverTimeout(Duration.ofMillis(80));
+        }
         session = new SessionCore(
                 new SiteConnector(cluster.getNodes(site)),
                 options,
@@ -99,6 +103,12 @@ public final class SessionDriver {
         @Override
         public int getNodeCount() {
             return nodes.size();
+        }
+
+        /** Rotates as the client library does, so that a few sessions reach every node. */
+        @Override
+        public int chooseHomeIndex(RandomGenerator random) {
+            return cluster.takeSessionNumber() % nodes.size();
         }
 
         @Override

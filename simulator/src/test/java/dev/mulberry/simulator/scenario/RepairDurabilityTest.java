@@ -1,6 +1,5 @@
 package dev.mulberry.simulator.scenario;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.runtime.Address;
@@ -11,6 +10,7 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
