@@ -151,6 +151,7 @@ public final class ServerProcess {
         // Only now, so that the warm-up and its compilation can use every CPU.
         Posix.lowerCompilerPriority();
         server.getLoops().assignCpus(configuration.cpus());
+        server.getLogWriter().assignCpus(configuration.cpus().logWriterCpus());
         server.getLoops().setBatchInterval(configuration.resources().batchInterval());
         server.getNode().getContext().setWarmingUp(false);
     }

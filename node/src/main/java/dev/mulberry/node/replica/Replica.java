@@ -51,6 +51,7 @@ public final class Replica {
     private final int group;
     private final NodeContext node;
     private final ReplicaSender sender;
+    private final int maxRoundBytes;
     private final int maxDeferredBytes;
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
@@ -78,6 +79,7 @@ public final class Replica {
         this.group = group;
         this.node = host.getNodeContext();
         this.sender = new ReplicaSender(group, host);
+        this.maxRoundBytes = node.getSettings().scaleSize(MAX_ROUND_BYTES, 1);
         this.maxDeferredBytes = node.getSettings().scaleSize(MAX_DEFERRED_BYTES, 1);
         this.stateMachine = stateMachine;
         this.snapshotFile =
@@ -232,7 +234,7 @@ public final class Replica {
         }
         if (applyDeferred
                 && raftGroup.getAppliedIndex() < raftGroup.getCommitIndex()
-                && (!following || raftGroup.getUnappliedBytes() > MAX_ROUND_BYTES)) {
+                && (!following || raftGroup.getUnappliedBytes() > maxRoundBytes)) {
             host.getApplyScheduler().scheduleReplica(indexInHost, hasAwaitedEntry());
         }
         return Math.min(deadlineNanos, raftDeadlineNanos);

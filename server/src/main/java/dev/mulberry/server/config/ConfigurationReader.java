@@ -148,7 +148,10 @@ final class ConfigurationReader {
                     "loop_cpus",
                     "must list " + loopCount + " different CPUs, one for each shard and gateway loop, not " + loopCpus);
         }
-        return new CpuAssignment(loopCpus, section.getIndexes("background_cpus", CpuAffinity.MAX_CPU_COUNT));
+        return new CpuAssignment(
+                loopCpus,
+                section.getIndexes("log_writer_cpus", CpuAffinity.MAX_CPU_COUNT),
+                section.getIndexes("background_cpus", CpuAffinity.MAX_CPU_COUNT));
     }
 
     private static String readHost(Section section, String key, String defaultHost) {

@@ -63,7 +63,8 @@ final class LocalClusterFile {
             text.append(formatNode(nodeId, port, options.siteCount()));
             CpuAssignment cpus = cpusByNodeId.get(nodeId);
             if (cpus != null) {
-                text.append("loop_cpus = %s\nbackground_cpus = %s\n".formatted(cpus.loopCpus(), cpus.backgroundCpus()));
+                text.append("loop_cpus = %s\nlog_writer_cpus = %s\nbackground_cpus = %s\n"
+                        .formatted(cpus.loopCpus(), cpus.logWriterCpus(), cpus.backgroundCpus()));
             }
             port += PORTS_PER_NODE;
         }

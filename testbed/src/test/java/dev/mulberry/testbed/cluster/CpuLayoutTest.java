@@ -25,7 +25,8 @@ class CpuLayoutTest {
 
         assertThat(assignments).flatMap(CpuAssignment::loopCpus).containsExactlyInAnyOrderElementsOf(listCpus(0, 18));
         assertThat(assignments)
-                .allMatch(assignment -> assignment.backgroundCpus().equals(listCpus(26, 32)));
+                .allMatch(assignment -> assignment.backgroundCpus().equals(listCpus(26, 30)));
+        assertThat(assignments).flatMap(CpuAssignment::logWriterCpus).hasSize(9).containsOnly(30, 31);
         assertThat(CpuLayout.assignCpus(nodes, listCpus(0, 24), 6)).isEmpty();
     }
 
