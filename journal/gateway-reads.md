@@ -5,7 +5,7 @@
 ```sh
 ./mulberry cluster start
 java --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -cp 'cli/target/lib/*' \
-  testbed/src/test/java/dev/mulberry/testbed/ReadBenchmark.java .mulberry/cluster/cluster.toml
+  testbed/src/test/java/dev/mulberry/testbed/ReadBenchmark.java .mulberry/cluster/cluster.toml 1 10
 ```
 
 ## Bulk history is the slowest

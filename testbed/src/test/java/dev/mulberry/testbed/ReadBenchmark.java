@@ -32,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Times the operations off the order path on a new local cluster. journal/gateway-reads.md has the command. */
 final class ReadBenchmark {
@@ -58,12 +59,12 @@ final class ReadBenchmark {
         instruments = operator.listInstruments().join();
     }
 
+    /** Takes the cluster file, and distinct multiples of the usual size. */
     public static void main(String[] arguments) throws IOException {
         ClusterConfiguration cluster = ClusterConfiguration.read(Path.of(arguments[0]));
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
             ReadBenchmark benchmark = new ReadBenchmark(cluster, client);
-            benchmark.measureOperations(1);
-            benchmark.measureOperations(10);
+            Stream.of(arguments).skip(1).mapToInt(Integer::parseInt).forEach(benchmark::measureOperations);
         }
     }
 
