@@ -10,6 +10,8 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -25,8 +27,12 @@ import quickfix.field.Text;
 
 /** Applies the venue's reports to one FIX session's orders, and tells the client. Each report arrives here once. */
 final class ReportTranslator {
-    private static final Set<ReportType> TERMS_REPORT_TYPES =
-            Set.of(ReportType.POSTED, ReportType.QUEUED, ReportType.RESTING, ReportType.AMENDED);
+    private static final Set<ReportType> TERMS_REPORT_TYPES = Set.of(
+            ReportType.POSTED, ReportType.QUEUED, ReportType.RESTING, ReportType.AMEND_PENDING, ReportType.AMENDED);
+
+    /** A request stays open after these, because they can be lost with their site before its final answer. */
+    private static final Set<ReportType> PENDING_REPORT_TYPES =
+            Set.of(ReportType.AMEND_PENDING, ReportType.CANCEL_PENDING);
 
     private final OrderStore orders;
     private final VenueRequests venue;
@@ -75,9 +81,9 @@ final class ReportTranslator {
         }
         // A mass cancel, an operator or another session also acts on orders; the client sees that as unsolicited.
         FixRequest request = orders.findRequest(report.requestId())
-                .filter(found -> found.kind() != Kind.MASS_CANCEL)
+                .filter(found -> found.kind() != Kind.MASS_CANCEL && !venue.wasSettled(found.id()))
                 .orElse(null);
-        if (request == null || report.type() == ReportType.CANCEL_PENDING) {
+        if (request == null || PENDING_REPORT_TYPES.contains(report.type())) {
             translateReport(report, order, request);
             return;
         }
@@ -155,7 +161,17 @@ final class ReportTranslator {
 
     void onMassCancelAccepted(long requestId) {
         orders.closeRequest(requestId);
-        answerMassCancel(orders.findRequest(requestId).orElseThrow(), null);
+        FixRequest request = orders.findRequest(requestId).orElseThrow();
+        answerMassCancel(request, null);
+        // Reports that lag behind the acceptance can be lost with the site. Only a pending cancel is repeated then.
+        for (FixOrder order : orders.listOpenOrders()) {
+            if (order.termsEventId() != null
+                    && order.liveRequestId() < requestId
+                    && (request.terms() == null
+                            || request.terms().instrument().equals(order.terms().instrument()))) {
+                onCancelPending(order, null);
+            }
+        }
     }
 
     void onConfirmed(EventId lastConfirmed) {
@@ -179,6 +195,7 @@ final class ReportTranslator {
         }
         long lastValidPosition =
                 venue.getLogon().role() == AccountRole.DEALER ? lastSurvivor.position() : LogPosition.START;
+        List<FixOrder> lostOrders = new ArrayList<>();
         for (FixOrder order : orders.listOpenOrders()) {
             EventId event = order.termsEventId();
             if (event != null
@@ -186,9 +203,10 @@ final class ReportTranslator {
                     && event.origin() == lastSurvivor.origin()
                     && event.position() > lastValidPosition
                     && event.position() < incarnationEnd) {
-                venue.cancelOrder(order);
+                lostOrders.add(order);
             }
         }
+        venue.cancelLostOrders(lostOrders);
     }
 
     private void restateOrder(FixOrder order, Report report) {

@@ -30,6 +30,7 @@ final class VenueRequests {
     private final OrderStore orders;
     private final GroupCommit commit;
     private final Set<Long> resentRequestIds = new HashSet<>();
+    private final Set<Long> settledAmendIds = new HashSet<>();
     private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
     private long lastRequestId;
 
@@ -136,8 +137,25 @@ final class VenueRequests {
     Optional<FixRequest> takeWithdrawnAmend(long cancelId) {
         Optional<FixRequest> amend = Optional.ofNullable(withdrawnAmendIdsByCancelId.remove(cancelId))
                 .flatMap(orders::findOpenRequest);
-        amend.ifPresent(request -> orders.closeRequest(request.id()));
+        amend.ifPresent(request -> {
+            orders.closeRequest(request.id());
+            settledAmendIds.add(request.id());
+        });
         return amend;
+    }
+
+    /** Returns whether {@link #takeWithdrawnAmend} has closed the request, which must not be answered again. */
+    boolean wasSettled(long requestId) {
+        return settledAmendIds.contains(requestId);
+    }
+
+    /** Cancels orders whose last report was lost with its site, and settles their pending amends. */
+    void cancelLostOrders(List<FixOrder> lostOrders) {
+        Set<Long> orderIds = lostOrders.stream().map(FixOrder::id).collect(Collectors.toSet());
+        lostOrders.forEach(this::cancelOrder);
+        orders.listOpenRequests().stream()
+                .filter(request -> request.kind() == Kind.AMEND && orderIds.contains(request.orderId()))
+                .forEach(this::withdrawAmend);
     }
 
     /** A mass cancel is closed once it is accepted, but its site may have been lost before the others imported it. */

@@ -403,6 +403,7 @@ class FixGatewayTest {
         try (FixClient isolated = venue.logOn(2, venue.addAccount(AccountRole.TRADER), "");
                 FixClient repricing = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "");
                 FixClient cancelling = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "");
+                FixClient reducing = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "");
                 FixClient inDoubt = venue.logOn(2, venue.addAccount(AccountRole.DEALER), "")) {
             // A posting that cannot be split stays whole at its home site.
             String indivisibleBond = venue.addInstrument();
@@ -410,6 +411,7 @@ class FixGatewayTest {
             inDoubt.expectMessage("150=0");
             venue.awaitOffer(0, indivisibleBond, "99.5");
             String repricedBond = postReplicatedOffer(repricing);
+            String reducedBond = postReplicatedOffer(reducing);
             postReplicatedOffer(cancelling);
             venue.awaitOffer(2, bond, "99.5");
             applyFault("partition", "c");
@@ -418,6 +420,8 @@ class FixGatewayTest {
 
             repricing.sendRequest("G", "11=reprice|41=offer|54=2|40=2|44=101|38=3000|" + repricedBond);
             repricing.expectMessage("150=5");
+            reducing.sendRequest("G", "11=reduce|41=offer|54=2|40=2|44=99.5|38=1|" + reducedBond);
+            reducing.expectMessage("150=E");
             cancelling.sendRequest("q", "11=all|530=7");
             assertThat(cancelling.receiveMessage() + cancelling.receiveMessage())
                     .contains("|531=7|", "|150=6|");
@@ -432,6 +436,8 @@ class FixGatewayTest {
                 movedDealer.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
                 while (!movedDealer.receiveMessage().contains("|150=4|")) {}
             }
+            reducing.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
+            while (!reducing.receiveMessage().contains("|35=9|")) {}
         }
     }
 
