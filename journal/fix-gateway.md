@@ -31,6 +31,14 @@ never runs, so FIX needs no "unknown" state.
   disconnect, so we went back to the standard behaviour. Such a client has to log on once more after it has closed its own gap.
 - We limited the age of orders that the *gateway* resends and forgot those that the *client* resends. The audit found that an
   order lost with its connection would be placed hours later at its old price. OrigSendingTime is now checked.
+- The gateway never sent a heartbeat or timed a client out, so cancel-on-disconnect missed a dead peer. QuickFIX/J sets an
+  acceptor's interval in the MINA handler that we had removed.
+- A dealer's replace with an unknown outcome was rejected, although it could still run. Its posting is now cancelled first.
+- After a move to another site, 1,342 void fills were never busted. The resume token, saved every 10 s, preceded the cut-off, so the
+  venue saw nothing lost. The logon now also names the last reported events.
+- A pending replace and an accepted mass cancel were closed on answers that a lost site can void. A posting whose remainder was all
+  in doubt stayed open, because the venue ends it without a report.
+- A long replay overflowed a queue: see [flow control](report-flow-control.md).
 
 ## Speed: a redo log in front of SQLite
 
@@ -54,3 +62,23 @@ A third run, under a profiler, had p99s of 8.9, 14, 82 and 148 ms, and was satur
 The roofline for one loop is QuickFIX/J's parsing and formatting. That is a quarter of the loop's profile, so we estimate 13 µs per
 order, or 75,000 orders/s. The rest is socket writes, the tree maps of `RecentRows`, and one query for each ClOrdID and each
 confirmation. Removing those gains little until the database thread is faster too, as with one row for many messages. Neither was tried.
+
+## Speed: a socket thread
+
+Sockets and TLS were over a third of the loop's profile, so they moved to their own thread. Three pairs of runs, each pair at the same time
+on a busy host; p99 in ms.
+
+| Orders/s | One thread | Socket thread |
+|---|---|---|
+| 1,000 | 11, 21, 6.9 | 11, 20, 6.7 |
+| 6,000 | 18, 23, 16 | 14, 21, 15 |
+| 12,000 | 50, 40, 33 | 24, 39, 26 |
+| 20,000 | 191, 283, 381 | 91, 538, 282 |
+| Loop µs per order at 28,000 | 47, 43, 45 | 37, 45, 43 |
+
+It stays for the small gain up to 12,000 orders/s. The first pair suggested a higher saturation rate, and the others did not confirm it:
+the profile had covered all rates, and a saturated loop already batches its writes. What remains is flat: SQLite queries
+18%, QuickFIX/J 31%, and the recent rows 11%.
+
+Two other changes had one run each and were dropped. Hash maps in `RecentRows` took 37 µs per order against 34. With ZGC, meant to
+remove G1's 9 ms pauses, the gateway fell 4 s behind at 6,000 orders/s; the cause was not examined.
