@@ -23,7 +23,17 @@ final class ApplyScheduler {
     /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */
     private static final double BACKLOG_UNIT_BYTES = 1 << 20;
 
-    private final List<Replica> replicas;
+    /** One replica's unapplied entries. */
+    interface Backlog {
+        boolean isLeader();
+
+        long getUnappliedBytes();
+
+        /** Applies committed entries, and returns how much of {@code budgetBytes} that used. */
+        int applyDeferredEntries(int budgetBytes);
+    }
+
+    private final List<? extends Backlog> replicas;
     private final Transport transport;
     private final IntConsumer replicaPoller;
     private final BitSet awaitedIndexes = new BitSet();
@@ -36,7 +46,7 @@ final class ApplyScheduler {
     private int roundIndex;
 
     /** @param replicaPoller polls the replica of an index, which then sends the results of its entries */
-    ApplyScheduler(List<Replica> replicas, Transport transport, IntConsumer replicaPoller) {
+    ApplyScheduler(List<? extends Backlog> replicas, Transport transport, IntConsumer replicaPoller) {
         this.replicas = replicas;
         this.transport = transport;
         this.replicaPoller = replicaPoller;
@@ -74,7 +84,7 @@ final class ApplyScheduler {
     private int computeBudgetBytes() {
         double backlog = 0;
         for (int index = 0; index < replicas.size(); index++) {
-            backlog += replicas.get(index).getRaftGroup().getUnappliedBytes() / BACKLOG_UNIT_BYTES;
+            backlog += replicas.get(index).getUnappliedBytes() / BACKLOG_UNIT_BYTES;
         }
         return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
     }
@@ -96,7 +106,7 @@ final class ApplyScheduler {
             roundIndex = 0;
         }
         for (int remainingBytes = maxBytes; roundIndex < replicas.size(); roundIndex++) {
-            Replica replica = replicas.get(roundIndex);
+            Backlog replica = replicas.get(roundIndex);
             if (remainingBytes > 0 && !replica.isLeader()) {
                 remainingBytes -= replica.applyDeferredEntries(remainingBytes);
             }

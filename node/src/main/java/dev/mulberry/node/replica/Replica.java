@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * One group's replica on this node: its Raft state, its state machine, its snapshot and its history. Every node has a
  * replica of every group, which stays empty and idle until it is made a member. Confined to its host's loop.
  */
-public final class Replica {
+public final class Replica implements ApplyScheduler.Backlog {
     static final long TRANSFER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
@@ -257,8 +257,13 @@ public final class Replica {
         }
     }
 
-    /** Applies committed entries, and returns how much of {@code budgetBytes} that used. */
-    int applyDeferredEntries(int budgetBytes) {
+    @Override
+    public long getUnappliedBytes() {
+        return raftGroup.getUnappliedBytes();
+    }
+
+    @Override
+    public int applyDeferredEntries(int budgetBytes) {
         long previousAppliedBytes = appliedBytes;
         return applyDeferred && raftGroup.applyEntries(budgetBytes)
                 ? budgetBytes
