@@ -111,6 +111,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     /** Returns whether this replica leads, has applied every entry of earlier terms, and holds its whole history. */
+    @Override
     public boolean isLeader() {
         return leader;
     }
