@@ -16,9 +16,6 @@ final class CatchUpController {
     /** A backlog drains even at a site that is overloaded by its own orders. */
     static final float MIN_SPEED = 1.5f;
 
-    /** A backlog starts slowly, as in TCP. At full speed it would saturate the site before the first measurement. */
-    private static final float INITIAL_SPEED = 3;
-
     private static final float SPEED_INCREMENT = 0.25f;
     private static final float SPEED_DECREASE_FACTOR = 0.85f;
     private static final int LATENCY_LIMIT_FACTOR = 2;
@@ -32,7 +29,6 @@ final class CatchUpController {
     private long probeStartNanos;
     private long latencySumNanos;
     private int sampleCount;
-    private boolean hadBacklog;
 
     float getSpeed() {
         return speed;
@@ -63,10 +59,6 @@ final class CatchUpController {
         }
         boolean isCongested = hasBacklog && latencyNanos > LATENCY_LIMIT_FACTOR * baselineNanos + LATENCY_MARGIN_NANOS;
         speed = Math.clamp(isCongested ? speed * SPEED_DECREASE_FACTOR : speed + SPEED_INCREMENT, MIN_SPEED, MAX_SPEED);
-        if (hasBacklog && !hadBacklog) {
-            speed = Math.min(speed, INITIAL_SPEED);
-        }
-        hadBacklog = hasBacklog;
         latencySumNanos = 0;
         sampleCount = 0;
     }

@@ -31,15 +31,6 @@ class CatchUpControllerTest {
     }
 
     @Test
-    void backlogStartsSlowly() {
-        runIntervals(50, false, () -> 2);
-
-        runIntervals(1, true, () -> 2);
-
-        assertThat(controller.getSpeed()).isEqualTo(3);
-    }
-
-    @Test
     void siteThatIsAlwaysSlowCatchesUpAtFullSpeed() {
         runIntervals(50, false, () -> 30);
         runIntervals(50, true, () -> 40);
