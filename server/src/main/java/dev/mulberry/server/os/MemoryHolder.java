@@ -14,21 +14,31 @@ import java.util.List;
 /**
  * Makes a killed or crashed process close its sockets at once, so that peers and clients need no short timeout to notice.
  *
- * <p>Linux frees a process's memory before it closes its files, which takes hundreds of milliseconds for a node. The
- * <em>holder</em> is a child process that shares the address space, so the memory is freed only when the holder exits.
- * It reads from a pipe whose other end closes with the node's sockets.
+ * <p>Linux frees a process's memory before it closes its files, which takes hundreds of milliseconds for a node. It then
+ * closes the oldest sockets, which are the peers', last, and does so on the thread that exits last, which has a low
+ * priority. The <em>holder</em> is a child process that shares the address space and the descriptor table, so both
+ * outlive the node. When the node has exited, it closes the descriptors in the right order, and then exits too.
  *
- * <p>The holder cannot run Java. Its program is a chain of C library calls, linked with {@code makecontext(3)}.
+ * <p>The holder cannot run Java. Its program is a chain of system calls, linked with {@code makecontext(3)}.
  * journal/failure-detection.md has the measurements.
  */
 public final class MemoryHolder {
     private static final SymbolLookup LIBC = Linker.nativeLinker().defaultLookup();
     private static final int CLONE_VM = 0x100;
+    private static final int CLONE_FILES = 0x400;
     private static final int SIGCHLD = 17;
-    private static final int O_CLOEXEC = 0x80000;
+    private static final long SYS_POLL = 7;
+    private static final long SYS_EXIT = 60;
+    private static final long SYS_PRCTL = 157;
+    private static final long SYS_PIDFD_OPEN = 434;
+    private static final long SYS_CLOSE_RANGE = 436;
+    private static final int POLLIN = 1;
     private static final int PR_SET_NAME = 15;
     private static final int STACK_BYTES = 64 << 10;
     private static final int ALIGNMENT_BYTES = 16;
+
+    /** Peers connect before most clients do, so their descriptors are usually among these, which are closed first. */
+    private static final int LAST_EARLY_DESCRIPTOR = 511;
 
     // The layout of glibc's ucontext_t on x86-64.
     private static final int CONTEXT_BYTES = 1024;
@@ -37,40 +47,28 @@ public final class MemoryHolder {
     private static final int STACK_SIZE_OFFSET = 32;
     private static final int SIGNAL_MASK_OFFSET = 296;
 
-    private record Call(String functionName, long firstArgument, long secondArgument, long thirdArgument) {}
+    private record SystemCall(long number, long firstArgument, long secondArgument, long thirdArgument) {}
 
     private MemoryHolder() {}
 
-    /**
-     * Starts the holder. Call it before opening any socket, because the holder inherits the open descriptors.
-     *
-     * @return false if the system refuses, or is not Linux with glibc on x86-64
-     */
+    /** Starts the holder, or returns false if the system refuses, or is not Linux 5.9 or later with glibc on x86-64. */
     public static boolean startHolder() {
         if (!Posix.isLinux()
                 || !"amd64".equals(System.getProperty("os.arch"))
                 || LIBC.find("makecontext").isEmpty()) {
             return false;
         }
-        MemorySegment pipe = Arena.global().allocate(JAVA_INT, 2);
-        if (Posix.callFunction("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), pipe, O_CLOEXEC) != 0) {
+        int processDescriptor = Posix.callFunction(
+                "syscall",
+                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                SYS_PIDFD_OPEN,
+                ProcessHandle.current().pid(),
+                0L);
+        if (processDescriptor < 0) {
             return false;
         }
-        List<Call> program = List.of(
-                new Call("close", pipe.getAtIndex(JAVA_INT, 1), 0, 0),
-                new Call(
-                        "prctl",
-                        PR_SET_NAME,
-                        Arena.global().allocateFrom("memory-holder").address(),
-                        0),
-                new Call(
-                        "read",
-                        pipe.getAtIndex(JAVA_INT, 0),
-                        Arena.global().allocate(1).address(),
-                        1),
-                new Call("_exit", 0, 0, 0));
         MemorySegment context = MemorySegment.NULL;
-        for (Call call : program.reversed()) {
+        for (SystemCall call : createProgram(processDescriptor).reversed()) {
             context = createContext(call, context);
         }
         int processId = Posix.callFunction(
@@ -78,13 +76,25 @@ public final class MemoryHolder {
                 FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS),
                 LIBC.findOrThrow("setcontext"),
                 allocateStack().asSlice(STACK_BYTES),
-                CLONE_VM | SIGCHLD,
+                CLONE_VM | CLONE_FILES | SIGCHLD,
                 context);
         return processId > 0;
     }
 
+    private static List<SystemCall> createProgram(int processDescriptor) {
+        long name = Arena.global().allocateFrom("memory-holder").address();
+        long pollEntry =
+                Arena.global().allocateFrom(JAVA_INT, processDescriptor, POLLIN).address();
+        return List.of(
+                new SystemCall(SYS_PRCTL, PR_SET_NAME, name, 0),
+                new SystemCall(SYS_POLL, pollEntry, 1, -1),
+                new SystemCall(SYS_CLOSE_RANGE, 0, LAST_EARLY_DESCRIPTOR, 0),
+                new SystemCall(SYS_CLOSE_RANGE, 0, Integer.MAX_VALUE, 0),
+                new SystemCall(SYS_EXIT, 0, 0, 0));
+    }
+
     /** Returns a context that makes {@code call} and then continues with {@code successor}. */
-    private static MemorySegment createContext(Call call, MemorySegment successor) {
+    private static MemorySegment createContext(SystemCall call, MemorySegment successor) {
         MemorySegment context = Arena.global().allocate(CONTEXT_BYTES, ALIGNMENT_BYTES);
         Posix.callFunction("getcontext", FunctionDescriptor.of(JAVA_INT, ADDRESS), context);
         context.set(ADDRESS, LINK_OFFSET, successor);
@@ -94,10 +104,11 @@ public final class MemoryHolder {
         context.set(JAVA_LONG, SIGNAL_MASK_OFFSET, -1L);
         Posix.callFunction(
                 "makecontext",
-                FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                 context,
-                LIBC.findOrThrow(call.functionName()),
-                3,
+                LIBC.findOrThrow("syscall"),
+                4,
+                call.number(),
                 call.firstArgument(),
                 call.secondArgument(),
                 call.thirdArgument());
