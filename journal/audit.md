@@ -156,9 +156,5 @@ seeds on cbb1c20, 8 of 30,000 on acbafa8 and 1 of 30,000 on 3963134.
 
 ### Open
 
-- **Late cancels on a saturated host.** `audit/run --rate 150000 --seconds 50 --accounts 960 --seed 3 --node-setting log_mib=256`
-  restarts five of nine nodes within 15 s on 32 cores, and violates `CANCEL_IS_LOCAL` and no other rule. The printed examples were all
-  on the hot shard, and were answered after 8 to 11 s. No cancel was refused or lost. CPU starvation is the likely cause, since the
-  same rate passes on separate machines, but it is unconfirmed.
 - **Seed 20022.** A DAY order that rests while the `static` policy is selected appears not to resume gathering after the policy changes.
 - The audit's seed 60 left nothing unsold in two more runs, but its faults have changed, so the earlier failure stays unexplained.

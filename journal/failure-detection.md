@@ -12,7 +12,7 @@
 | 3,072 | 100 | 2 | 40 |
 | 0 | 0 | 2,000 | 4 to 46 |
 
-A second process that shares the address space would let the sockets close first. It was not built: it needs a raw `clone` from the JVM, and does nothing for a pause, a cut or a power loss.
+A second process that shares the address space would let the sockets close first. It was [built only later](#a-kill-need-not-be-silence): it needs a raw `clone` from the JVM, and does nothing for a pause, a cut or a power loss.
 
 **Changes.** Each row is `max_stall_ms` of four kills, alternating with the row above it or with its own baseline. One site and the generator shared one 8-vCPU VM, at 12,000 orders/s with 3,133 sessions. The two VMs differed in speed by a factor of two.
 
@@ -39,3 +39,46 @@ The third row was a bug: the gateway kept echoing heartbeats, so its sessions ne
 **The 2.2 s stall while replicas moved** never appeared in virtual time. The likely cause is the late reset of a large heap, while slow heartbeats had raised the clients' timeouts; this is not proven. The same procedure on VMs now stalled for 160 ms, in one run. A drain that was refused just after an undrain had made three surveys in 0.9 s, while balancing kept changing leaders; it now makes fifteen.
 
 **Costs.** On a saturated host or a lossy network the short timeouts fire without a failure. With 3% of the generators' segments retransmitted, one node took in about 2,000 sessions during a 15 s run. `leaders_suspected` and `gateway_sessions_resumed` count this. Sessions return to their first node afterwards, or every restart would leave one gateway empty.
+
+## A kill need not be silence
+
+The 85 ms detector caused 21 elections in one of five healthy runs, because the host stalls a vCPU for 100 ms or more. Only the kill
+target of 150 ms needed it; a pause may take 400. So `MemoryHolder` now makes a kill reset the connections, and the detector is behind
+`fast_failure_detection`.
+
+| Slowest order in virtual time, as bounded by `FailoverStallTest`, ms | Default | `fast_failure_detection`, clients at 80 ms |
+|---|---|---|
+| Kill or drain | 20 | 20 |
+| Power loss or pause | 300 | 110 |
+| Cut off from its peers | 300 | 200 |
+| Longest pause of one node without an election | 200 is tested | 85 |
+
+The default is thus **slower after a power loss** than 0.2.0 was. I first deleted the detector and raised the test's limits; a review
+called that a weakened test, and the old limits are now tested with the setting on.
+
+Three versions of the holder:
+
+| Version | Result |
+|---|---|
+| A JVM thread with a private descriptor table clones it | The JVM crashed: that thread loaded a class through a descriptor that it had closed |
+| It shares the memory, and waits on a pipe | Elections began 20 to 40 ms after the kill, in two runs. On a saturated host they began after 280 ms: the kernel closes the newest sockets first, probably on a thread with low priority |
+| It also shares the descriptors, and closes the oldest 512 first | Elections began after 10 to 20 ms, in one run of one site. Not rerun on the saturated host |
+
+Real processes on the single host, one run each, with faults in sequence. Other tenants slowed the last two runs before any fault.
+
+| Run | Kill: stall; p99 of that second | Pause: stall |
+|---|---|---|
+| Three sites, 100,000 orders/s; all sessions of a node move to one survivor | not recorded; 271 | 596 |
+| The same, with sessions spread over both survivors | every shard served after 90; 87 | 302 |
+| Three sites, 150,000 orders/s, second holder; p50 already 10 to 22 ms | 761; 1,108 | |
+| One site, 60,000 orders/s, third holder | 74; 558 | |
+
+What remains is capacity: two gateways cannot carry a site's peak on this host, so the p99 stays high after the stall.
+
+**Pause storm.** In the third run each of the nine nodes was paused twice for 100 to 200 ms within 4 s. The worst second's p99 was
+190 ms, against 28 to 79 before it. The earlier 4.7 s was not reproduced, so its cause is unproven; every such pause then caused elections,
+client failovers and [history searches](history-thread.md).
+
+**Drain.** All 22 handovers at once cost the new leaders iterations of 14 to 18 ms, and the slowest fill took 55 and 65 ms at 100,000
+orders/s. They are now spaced over 1.6 s. In the last run above, a drain without spacing stalled a shard for 41 ms against 11 to 14 in the
+neighbouring seconds, and one with it for 36 against 18 to 21. That host was too noisy to show the target of 20 ms.

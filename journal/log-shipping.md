@@ -98,6 +98,11 @@ The site that returns still overshoots for about two seconds. Starting every sit
 `CatchUpTest`'s deadline, and was removed. Halving the speed at three times the latency limit was removed too: in its one run c's worst
 second was 121 ms, and its hot shard stayed at the minimum speed for six seconds.
 
+A slow start was tried again at 100,000 orders/s, from a speed of 2. The returning site's p99 in the first two seconds went from 143 and
+96 ms to 38 and 90, so it was removed again. In virtual time no iteration after a heal takes over 6 ms of CPU, against 20 to 58 ms on real
+nodes, whose logs show about 20 deoptimizations in the fence and backlog paths. The warm-up never fences its paused site, and pausing it
+for 3.5 s instead of 2.5 did not change that. Taking those branches in the warm-up is the next thing to try.
+
 ## Mistakes
 
 - **Answering is not being usable.** Reachability first meant "heartbeats are echoed". The test of a rolled-back site

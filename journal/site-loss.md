@@ -14,6 +14,13 @@ My first version followed only queued and resting orders. A review found that a 
 No survivor can answer for an order whose first event was lost too, so the library ends that one. The simulator had excused every
 request at a lost site; it now demands an outcome for every order. Orders imported under rules version 1 are not followed.
 
+## Cut-offs inside an order
+
+A log could close between two fills of a FOK order. A flag on each fill below the minimum would be exact, but needs a new rules version.
+The importer instead holds a partial fill back until the next event that cannot belong to the same match, or until the source's heartbeat
+shows that its log ends there. My first version let an `IMPORTED` event end a match only once its dependencies were met. Seed 4 deadlocked,
+because those dependencies included the held fill. A match above 1 MB is still split.
+
 ## A second site lost before the join is complete
 
 A join needed both survivors' votes, and a retirement needed the joined site's, so neither could finish. Refusing the retirement,

@@ -16,8 +16,8 @@ can be missing, old or damaged, and the history can be a thousand times larger t
    snapshot is installed only when the history has reached it. Damage found at start, damage found by a later read, a
    wiped disk and a new member all take this one path.
 
-The replica that lacks state pulls it in 128 KiB pieces, four shards per loop at a time. The serving side keeps no state,
-and the round trip paces the transfer.
+The replica that lacks state pulls it in 128 KiB pieces, four shards per loop at a time. The round trip
+paces the transfer.
 
 Every node has a replica object for every group, idle until it is a member. That removed the creation and deletion of
 replicas at run time, and the question of how a wiped node learns which groups it belongs to.
@@ -36,6 +36,17 @@ replicas at run time, and the question of how a wiped node learns which groups i
   disk. Requesting a checkpoint left the same gap until it finished; the file is now deleted at start.
 - **Leader announcements counted as malformed.** They share a schema with state transfer. The simulator's coverage
   counts showed 1,300 "malformed" messages per seed on healthy nodes.
+
+## Rebuilds under load
+
+- **A wiped node reported ready too early.** On VMs it did so while it was still fetching the hot shard. Readiness covered only members,
+  and a replica without a log does not know that it is one. It now goes by what the voters told it. The simulator had missed this
+  because its fault model asked the leaders instead of trusting readiness.
+- **One page per round trip** copied the hot shard at 90 pages/s on VMs at 150,000 orders/s, about twice as fast as it grew. With eight
+  pages in flight the last shard came at about 520 pages/s. The sender now keeps a cursor per peer.
+- **On one host, the test bed itself caused the delay.** A restarted node started its JVM on the CPUs of the other nodes' log writers. On
+  its own CPUs, the worst second's p99 during 17 s of a rebuild at 100,000 orders/s fell from 27 to 11 ms, one run each. Deleting its files
+  stalled all three sites in the second run, to a p99 of 87 ms, so a wipe now renames them. The one later run was too noisy to show that gain.
 
 ## Failure detection
 
