@@ -84,3 +84,30 @@ Each was made beside others, so its gain is unknown.
 
 A storm of overlapping pauses of 100 to 400 ms on all nine nodes, for 4 s at 100,000 orders/s, broke no promise. Its fill p99 was
 4.7 s, although no shard stalled for more than 0.74 s; the cause was not found.
+
+## Where a commit's time goes
+
+A trace of the scheduler and the block layer at 130,000 orders/s: the device took 0.10 ms for a write and 0.06 ms for a flush at p50, but a
+commit took 0.55 ms. The writers spent 37% of their time in a run queue, mostly behind each other.
+
+The tail comes from the VM's host. Nine C writers beside threads that only spin; commit p99 weighted by time, in ms, three runs of 0.75 s:
+
+| Spinning vCPUs | Writers on five CPUs | Writers on the CPU of the disk's interrupts, kept awake |
+|---|---|---|
+| 0 | 1.0, 1.9, 4.0 | 0.9, 0.8, 0.7 |
+| 22 | 3.5, 3.4, 3.5 | 1.3, 1.3, 1.0 |
+| 27 | 2.2, 4.3, 3.1 | 2.8, 1.7, 1.2 |
+| 31 | | 6.0, 4.5, 7.9 |
+
+The cluster and its generator keep 30 vCPUs busy. Variants in the cluster, switched every second; proposal to application at p50 and p99:
+
+| Variant | Without | With | Outcome |
+|---|---|---|---|
+| All writers alone on one CPU, noisy host | 3.75, 12.3 | 4.85, 14.1 | Worse |
+| The same, kept awake by a spinner | 2.15, 6.15 | 2.35, 5.55 | No gain |
+| `SCHED_IDLE` for background threads | 1.50, 8.25 | 1.55, 8.50 | No gain |
+| Each writer pinned to one of two CPUs that run nothing else | 1.50, 8.25 | 1.35, 7.20 | Kept, as `log_writer_cpus` |
+| The same, second run | 3.95, 16.4 | 3.70, 15.4 | |
+| The same, third run | 2.55, 7.45 | 2.75, 9.35 | |
+
+In all three, the commit itself was 0.05 ms faster at p50.

@@ -27,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,8 +59,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     private final boolean appliesInBackground;
     private final TransferServer transferServer;
     private final RaftGroup raftGroup;
-    /** The log indexes of this leader's unapplied entries that a client awaits. */
-    private final LongArrayQueue awaitedIndexes = new LongArrayQueue();
+    private final AwaitedEntries awaitedEntries;
 
     private @Nullable SnapshotFetcher fetcher;
     private boolean leader;
@@ -105,6 +103,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                 new RaftCallbacks(),
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
+        this.awaitedEntries = new AwaitedEntries(raftGroup);
         if (metadata == null) {
             raftGroup.markLogDamaged();
         }
@@ -236,26 +235,14 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (applyDeferred
                 && raftGroup.getAppliedIndex() < raftGroup.getCommitIndex()
                 && (!following || raftGroup.getUnappliedBytes() > maxRoundBytes)) {
-            host.getApplyScheduler().scheduleReplica(indexInHost, hasAwaitedEntry());
+            host.getApplyScheduler().scheduleReplica(indexInHost, awaitedEntries.hasCommittedEntry());
         }
         return Math.min(deadlineNanos, raftDeadlineNanos);
     }
 
     /** Declares that a client awaits the entry that was just proposed, which is therefore applied before other work. */
     public void markLastEntryAwaited() {
-        removeAppliedIndexes();
-        awaitedIndexes.addLong(raftGroup.getLastIndex());
-    }
-
-    private boolean hasAwaitedEntry() {
-        removeAppliedIndexes();
-        return !awaitedIndexes.isEmpty() && awaitedIndexes.peekLong() <= raftGroup.getCommitIndex();
-    }
-
-    private void removeAppliedIndexes() {
-        while (!awaitedIndexes.isEmpty() && awaitedIndexes.peekLong() <= raftGroup.getAppliedIndex()) {
-            awaitedIndexes.pollLong();
-        }
+        awaitedEntries.addLastEntry();
     }
 
     @Override
@@ -365,7 +352,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (serving != leader) {
             acquireStateMachine();
             leader = serving;
-            awaitedIndexes.clear();
+            awaitedEntries.clear();
             incrementCounter(serving ? "leaderships_gained" : "leaderships_lost");
             stateMachine.onLeadershipChanged(serving);
             publishStatus();

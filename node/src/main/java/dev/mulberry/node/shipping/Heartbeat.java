@@ -21,5 +21,5 @@ record Heartbeat(
         long echoSessionId,
         long echoSentNanos,
         long echoDelayNanos,
-        List<SiteView> sites,
+        List<OriginView> sites,
         float catchUpSpeed) {}

@@ -29,7 +29,7 @@ final class OriginImporter {
 
     private final Shard shard;
     private final int origin;
-    private final Subscription subscription;
+    private final OriginSubscription subscription;
     private final ImportQueue queue;
     private final OriginImporter[] importersByOrigin;
     private final ImportPacer pacer = new ImportPacer();
@@ -42,7 +42,7 @@ final class OriginImporter {
     private boolean isInsideMatch;
 
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
-    OriginImporter(Shard shard, int origin, Subscription subscription, OriginImporter[] importersByOrigin) {
+    OriginImporter(Shard shard, int origin, OriginSubscription subscription, OriginImporter[] importersByOrigin) {
         this.shard = shard;
         this.origin = origin;
         this.subscription = subscription;
@@ -76,7 +76,7 @@ final class OriginImporter {
         return queue.getReceivedIndex() > getProposedIndex();
     }
 
-    Subscription getSubscription() {
+    OriginSubscription getSubscription() {
         return subscription;
     }
 

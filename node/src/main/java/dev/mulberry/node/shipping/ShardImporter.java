@@ -37,13 +37,14 @@ final class ShardImporter {
         this.links = links;
         Arrays.setAll(
                 importersByOrigin,
-                origin -> new OriginImporter(shard, origin, new Subscription(shard, links, origin), importersByOrigin));
+                origin -> new OriginImporter(
+                        shard, origin, new OriginSubscription(shard, links, origin), importersByOrigin));
         Counters counters = shard.getNodeContext().getCounters();
         rejectedImportCounter = counters.getCounter("shipping_rejected_imports");
         futureTimestampCounter = counters.getCounter("shipping_future_timestamps");
     }
 
-    Subscription getSubscription(int origin) {
+    OriginSubscription getSubscription(int origin) {
         return importersByOrigin[origin].getSubscription();
     }
 
@@ -107,7 +108,7 @@ final class ShardImporter {
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             ImportPacer pacer = importersByOrigin[origin].getPacer();
             SiteLink thirdSite = links.getThirdSiteLink(origin);
-            SiteView view = thirdSite.getView(origin);
+            OriginView view = thirdSite.getView(origin);
             if (SiteMembership.isJoining(engine, localSite)) {
                 // A replacement site has no orders to leave room for.
                 pacer.setSpeed(Float.POSITIVE_INFINITY);

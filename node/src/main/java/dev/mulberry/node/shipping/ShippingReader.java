@@ -99,7 +99,7 @@ final class ShippingReader {
                 heartbeat.catchUpSpeed());
     }
 
-    private static SiteView readView(SiteViewDecoder view) {
+    private static OriginView readView(SiteViewDecoder view) {
         SiteFlagsDecoder flags = view.flags();
         LogProgress log = new LogProgress(
                 view.committedIndex(),
@@ -108,7 +108,7 @@ final class ShippingReader {
                 view.streamId(),
                 view.limitIndex(),
                 flags.diverged());
-        return new SiteView(
+        return new OriginView(
                 view.incarnation(),
                 flags.retired(),
                 view.predecessorCutoffIndex(),

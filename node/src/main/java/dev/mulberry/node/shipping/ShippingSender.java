@@ -123,7 +123,7 @@ final class ShippingSender {
         return isSent;
     }
 
-    private static void writeView(SiteViewEncoder encoder, SiteView view) {
+    private static void writeView(SiteViewEncoder encoder, OriginView view) {
         LogProgress log = view.log();
         encoder.incarnation(view.incarnation())
                 .predecessorCutoffIndex(view.predecessorCutoffIndex())

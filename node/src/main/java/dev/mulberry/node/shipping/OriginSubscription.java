@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
  * backlog. Like a TCP receive window it grows with the rate of consumption. Every kind of loss is repaired in one way:
  * if the source has more and nothing arrives, the stream is restarted.
  */
-final class Subscription {
+final class OriginSubscription {
     private static final long STALL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A backlog queues behind other shards' on disk and on the bulk connection, where a resend would add to it. */
@@ -45,7 +45,7 @@ final class Subscription {
     private long progressNanos;
     private int backoffShift;
 
-    Subscription(Shard shard, SiteLinks links, int origin) {
+    OriginSubscription(Shard shard, SiteLinks links, int origin) {
         this.shard = shard;
         this.links = links;
         this.origin = origin;
