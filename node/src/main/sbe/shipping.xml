@@ -23,7 +23,7 @@
       <choice name="diverged">3</choice>
       <choice name="reachable">4</choice>
     </set>
-    <composite name="SiteView" description="The records SiteView and LogProgress describe the fields">
+    <composite name="SiteProgress" description="The records SiteProgress and LogProgress describe the fields">
       <type name="incarnation" primitiveType="int32"/>
       <type name="streamId" primitiveType="int32"/>
       <type name="predecessorCutoffIndex" primitiveType="int64"/>
@@ -42,9 +42,9 @@
     <field name="echoSessionId" id="4" type="int64"/>
     <field name="echoSentNanos" id="5" type="int64"/>
     <field name="echoDelayNanos" id="6" type="int64"/>
-    <field name="siteA" id="7" type="SiteView"/>
-    <field name="siteB" id="8" type="SiteView"/>
-    <field name="siteC" id="9" type="SiteView"/>
+    <field name="siteA" id="7" type="SiteProgress"/>
+    <field name="siteB" id="8" type="SiteProgress"/>
+    <field name="siteC" id="9" type="SiteProgress"/>
     <field name="catchUpSpeed" id="10" type="float"/>
   </sbe:message>
 

@@ -21,5 +21,5 @@ record Heartbeat(
         long echoSessionId,
         long echoSentNanos,
         long echoDelayNanos,
-        List<OriginView> sites,
+        List<SiteProgress> sites,
         float catchUpSpeed) {}

@@ -161,7 +161,7 @@ final class LeaderSession {
         if (!membership.isAdmittedBy(link.getView(shard.getNodeContext().getSite()))) {
             return;
         }
-        List<OriginView> views = new ArrayList<>(NodeId.MAX_SITE_COUNT);
+        List<SiteProgress> views = new ArrayList<>(NodeId.MAX_SITE_COUNT);
         for (int site = 0; site < NodeId.MAX_SITE_COUNT; site++) {
             views.add(createView(site, link.getSite(), nowNanos));
         }
@@ -172,12 +172,12 @@ final class LeaderSession {
                 link.createHeartbeat(shard.getRaftGroup().getTerm(), views, importer.getCatchUpSpeed(), nowNanos));
     }
 
-    private OriginView createView(int site, int receiverSite, long nowNanos) {
+    private SiteProgress createView(int site, int receiverSite, long nowNanos) {
         ShardEngine engine = shard.getEngine();
         NodeContext node = shard.getNodeContext();
         int incarnation = SiteMembership.getAdmittedIncarnation(engine, site);
         boolean isRemote = site != node.getSite();
-        return new OriginView(
+        return new SiteProgress(
                 incarnation,
                 engine.isRetired(site, incarnation),
                 incarnation == 0 ? 0 : engine.getCutoffIndex(site, incarnation - 1),

@@ -68,7 +68,7 @@ final class RollbackCheck {
 
     /** A replacement site legitimately lacks its predecessor's events until it has imported them. */
     private boolean reportsConflict(SiteLink link) {
-        OriginView view = link.getView(localSite);
+        SiteProgress view = link.getView(localSite);
         long knownIndex = Math.max(shard.getEngine().getLastIndex(localSite), view.predecessorCutoffIndex());
         return hasValidAnswer(link) && (view.log().diverged() || view.log().receivedIndex() > knownIndex);
     }
@@ -83,7 +83,7 @@ final class RollbackCheck {
     /** Returns whether the other site has answered this leadership, and takes it for the active incarnation. */
     private boolean hasValidAnswer(SiteLink link) {
         ShardEngine engine = shard.getEngine();
-        OriginView view = link.getView(localSite);
+        SiteProgress view = link.getView(localSite);
         return link.hasAnswered()
                 && !link.isRetired(engine)
                 && !view.retired()

@@ -108,7 +108,7 @@ final class ShardImporter {
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             ImportPacer pacer = importersByOrigin[origin].getPacer();
             SiteLink thirdSite = links.getThirdSiteLink(origin);
-            OriginView view = thirdSite.getView(origin);
+            SiteProgress view = thirdSite.getView(origin);
             if (SiteMembership.isJoining(engine, localSite)) {
                 // A replacement site has no orders to leave room for.
                 pacer.setSpeed(Float.POSITIVE_INFINITY);

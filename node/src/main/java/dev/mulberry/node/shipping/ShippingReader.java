@@ -7,7 +7,7 @@ import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderDecoder;
 import dev.mulberry.node.shipping.codec.SiteFlagsDecoder;
-import dev.mulberry.node.shipping.codec.SiteViewDecoder;
+import dev.mulberry.node.shipping.codec.SiteProgressDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -99,7 +99,7 @@ final class ShippingReader {
                 heartbeat.catchUpSpeed());
     }
 
-    private static OriginView readView(SiteViewDecoder view) {
+    private static SiteProgress readView(SiteProgressDecoder view) {
         SiteFlagsDecoder flags = view.flags();
         LogProgress log = new LogProgress(
                 view.committedIndex(),
@@ -108,7 +108,7 @@ final class ShippingReader {
                 view.streamId(),
                 view.limitIndex(),
                 flags.diverged());
-        return new OriginView(
+        return new SiteProgress(
                 view.incarnation(),
                 flags.retired(),
                 view.predecessorCutoffIndex(),

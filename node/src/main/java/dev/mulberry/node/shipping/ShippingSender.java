@@ -8,7 +8,7 @@ import dev.mulberry.node.shipping.codec.EarlyCancelsEncoder;
 import dev.mulberry.node.shipping.codec.EventBatchEncoder;
 import dev.mulberry.node.shipping.codec.HeartbeatEncoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderEncoder;
-import dev.mulberry.node.shipping.codec.SiteViewEncoder;
+import dev.mulberry.node.shipping.codec.SiteProgressEncoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.storage.history.HistoryEvent;
 import java.util.List;
@@ -123,7 +123,7 @@ final class ShippingSender {
         return isSent;
     }
 
-    private static void writeView(SiteViewEncoder encoder, OriginView view) {
+    private static void writeView(SiteProgressEncoder encoder, SiteProgress view) {
         LogProgress log = view.log();
         encoder.incarnation(view.incarnation())
                 .predecessorCutoffIndex(view.predecessorCutoffIndex())

@@ -70,7 +70,7 @@ final class SiteLink {
         }
     }
 
-    Heartbeat createHeartbeat(long term, List<OriginView> views, float catchUpSpeed, long nowNanos) {
+    Heartbeat createHeartbeat(long term, List<SiteProgress> views, float catchUpSpeed, long nowNanos) {
         lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
         return latest == null
                 ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed)
@@ -100,8 +100,8 @@ final class SiteLink {
     }
 
     /** Returns the other leader's latest view of {@code viewedSite}. */
-    OriginView getView(int viewedSite) {
-        return latest == null ? OriginView.UNKNOWN : latest.sites().get(viewedSite);
+    SiteProgress getView(int viewedSite) {
+        return latest == null ? SiteProgress.UNKNOWN : latest.sites().get(viewedSite);
     }
 
     /** Returns whether the latest heartbeat was sent after this leadership began. */

@@ -53,7 +53,7 @@ final class SiteMembership {
      * Returns whether this site may exchange heartbeats with a leader that has {@code view} of it. A replacement stays silent
      * until it is admitted, so that its predecessor is fenced and retired like any other lost site.
      */
-    boolean isAdmittedBy(OriginView view) {
+    boolean isAdmittedBy(SiteProgress view) {
         ShardEngine engine = shard.getEngine();
         return isIncarnationLogged()
                 && (!isJoining(engine, localSite) || view.incarnation() >= getAdmittedIncarnation(engine, localSite));
@@ -67,7 +67,7 @@ final class SiteMembership {
             return;
         }
         boolean hasPeerAnswered = peer.hasAnswered() && !peer.isRetired(engine);
-        OriginView view = peer.getView(localSite);
+        SiteProgress view = peer.getView(localSite);
         if (hasPeerAnswered && view.isRetired(incarnation)) {
             LOG.error(
                     "Shard {} stops filling: incarnation {} of this site has been retired",
@@ -97,7 +97,7 @@ final class SiteMembership {
         }
     }
 
-    private void adoptRetirement(ShardEngine engine, int site, OriginView view) {
+    private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {
         if (view.retired() && !engine.isRetired(site, view.incarnation())) {
             proposeCommand(commands.writeRetireSite(site, view.incarnation()));
         }
@@ -108,7 +108,7 @@ final class SiteMembership {
      * stopped importing from it, and this site has everything that the joining one has, that vote can never arrive.
      */
     private static boolean isProxyJoinVoteDue(ShardEngine engine, SiteLink joiningSite, int lostSite) {
-        OriginView view = joiningSite.getView(lostSite);
+        SiteProgress view = joiningSite.getView(lostSite);
         return engine.canVoteByProxy(joiningSite.getSite())
                 && view.isRetired(engine.getIncarnation(lostSite))
                 && view.log().committedIndex() <= engine.getLastIndex(lostSite);

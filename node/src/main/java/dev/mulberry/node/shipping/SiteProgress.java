@@ -12,7 +12,7 @@ package dev.mulberry.node.shipping;
  *     is unable to log events
  * @param log the leader's copy of the site's origin log
  */
-record OriginView(
+record SiteProgress(
         int incarnation,
         boolean retired,
         long predecessorCutoffIndex,
@@ -20,8 +20,8 @@ record OriginView(
         boolean reachable,
         boolean silent,
         LogProgress log) {
-    static final OriginView UNKNOWN =
-            new OriginView(0, false, 0, false, false, false, new LogProgress(0, 0, 0, 0, 0, false));
+    static final SiteProgress UNKNOWN =
+            new SiteProgress(0, false, 0, false, false, false, new LogProgress(0, 0, 0, 0, 0, false));
 
     boolean isRetired(int siteIncarnation) {
         return siteIncarnation < incarnation || (siteIncarnation == incarnation && retired);
