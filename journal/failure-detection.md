@@ -82,3 +82,6 @@ client failovers and [history searches](history-thread.md).
 **Drain.** All 22 handovers at once cost the new leaders iterations of 14 to 18 ms, and the slowest fill took 55 and 65 ms at 100,000
 orders/s. They are now spaced over 1.6 s. In the last run above, a drain without spacing stalled a shard for 41 ms against 11 to 14 in the
 neighbouring seconds, and one with it for 36 against 18 to 21. That host was too noisy to show the target of 20 ms.
+
+**A killed candidate.** On 16 nodes in virtual time, a kill just after a drain delayed an order by 196 ms: the node had won its votes but
+sent no entry, so its reset meant nothing to the voters. They now also stand when the node that they voted for disconnects.

@@ -66,6 +66,9 @@ final class Follower implements Role {
     public void onPeerDisconnected(int nodeId) {
         if (nodeId == leaderId) {
             suspectLeader();
+        } else if (leaderId == RaftGroup.NO_NODE && nodeId == state.persistent.getVotedFor()) {
+            // The candidate failed between this replica's vote and its own first entry.
+            timer.scheduleElection(nodeId, candidateNonce);
         }
     }
 
