@@ -56,3 +56,23 @@ refused 0.7% after a kill. `AdmissionTest` reproduces both in virtual time.
 Shedding now needs a least delay that is 100 ms above its long-term minimum and has grown for three intervals of 200 ms. It then
 limits the queue's length to what the shard completes in that delay. The old limit on the oldest command's age let the queue run
 empty between bursts. The price is that an overloaded shard answers after 100 ms instead of 50.
+
+## Three times capacity: still missed
+
+Nodes with one loop of each role filled 400,000 orders/s without a refusal on one host, and about 340,000 on another. One 8 s run
+each at 1,200,000 orders/s:
+
+| Host | Fills per second, whole run | Last four seconds | Cancels refused as overloaded |
+|---|---|---|---|
+| First | 373,000 (93%) | 309,000 (77%) | Not checked |
+| Second | 270,000 (79%) | 181,000 (53%), at 3.5 times its capacity | None |
+
+The whole-run figures are flattered by the first second. Shard loops stay busy, but orders get only 37% of the engine's time:
+amends take 30%, and posts and cancels, which are rarely or never refused, 33%. Refusing amends before orders would probably meet the
+target. It was not done, because a dealer could then not reprice while orders still fill at the old price.
+
+Three changes were made on the way. Refusing before validation gave 155,000 and 154,000 fills per second against 196,000 and
+106,000, on one-core nodes offered 750,000; their shard loops were the limit, so it shows no gain in fills. It cut the median answer
+from 152 and 337 ms to under 1 ms. Posts now get twice the queue length, and a queue of 600 ms of work is shed after one
+interval; neither was measured alone. At 2,100,000 orders/s on larger nodes, the generator's own loops stalled for seconds and
+answers were up to 6 s late, so that run says little about the site.

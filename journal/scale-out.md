@@ -44,3 +44,20 @@ Three sites 70 ms apart, one 8-vCPU VM per node (3 shard loops, 2 gateway loops,
 With all 9,400 connections and 60,000 instruments, 150,000 orders/s for 15 s collapsed on three nodes per site: p50 1.2 to 3.7 s and p99 6 to 21 s. The generators retransmitted 3 to 4% of their segments, and thousands of sessions failed over. How much the 80 ms client timeout contributed was not isolated.
 
 **Operations,** at 30,000 orders/s with 500 MB of history per node. A drain took 7 to 10 s. A restarted node was ready in 38 s and led its share after 41 s; a wiped one was ready in 48 s, while its site's p99 per second stayed at 11 to 32 ms. A kill while replicas moved stalled that site for 160 ms. That run failed its check, with up to 99,962 violations per generator: the script had listed site b's new nodes only at site b, so the sites could not converge. With the files corrected they did, and a second run that added, drained and removed nodes passed with equal digests and a longest stall of 176 ms. Its addition and removal were unfinished after a minute.
+
+## Third round
+
+Three nodes per site as above, commit ea62f68, one run each, with no violation and nothing unanswered. The probe runs from the
+generator's VM to a node. Latencies are the range over sites, in ms.
+
+| Orders/s | Connections | `batch_interval_micros` | Orders refused | Fill p50 | p99 | Probe p99 | Failovers |
+|---|---|---|---|---|---|---|---|
+| 150,000, 15 s | 9,400 | 0 | 1.0% | 2,126-2,941 | 9,470-16,507 | Not kept | 11,731 |
+| 150,000, 10 s | 9,400 | 2,000 | 0 | 172-976 | 7,352-10,707 | 544-6,385 | 7,747 |
+| 600,000 (about 840,000 requests/s), 10 s | 216, to the leaders | 1,000 | 3.0% | 32-72 | 160-509 | 13-40 | 7 |
+
+**Wrong guess: that the 80 ms failover timeout caused the collapse.** It is as bad with 260 ms. Each generator VM's tunnel device
+dropped 6 to 11 packets for every 100 that it sent, at about 80,000 segments/s, and the raw probe suffered as the orders did.
+Connections were silent for seconds, so sessions still failed over about once each. More generator VMs per site were not tried.
+
+Placement made 140 to 177 leadership transfers during each of these runs and its drain. Their cost was not isolated.

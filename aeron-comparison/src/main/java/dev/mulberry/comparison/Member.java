@@ -19,6 +19,8 @@ final class Member {
     /** Syncs file data, like {@code fdatasync}, before a position counts toward a commit. */
     private static final int FILE_SYNC_LEVEL = 1;
 
+    private static final int MAX_SESSION_COUNT = 64;
+
     private Member() {}
 
     static Process startProcess(int memberId, Tuning tuning, Path directory, int basePort) throws IOException {
@@ -48,6 +50,7 @@ final class Member {
                 .idleStrategySupplier(tuning::createIdleStrategy);
         config.consensusModuleContext()
                 .fileSyncLevel(FILE_SYNC_LEVEL)
+                .maxConcurrentSessions(MAX_SESSION_COUNT)
                 .ingressChannel(LoadGenerator.CHANNEL)
                 .logChannel("aeron:udp?term-length=16m")
                 .idleStrategySupplier(tuning::createIdleStrategy);
