@@ -4,7 +4,7 @@
 
 The goal was a fill p99 under 5 ms at twice Aeron Cluster's highest such rate, over 8 connections. It is missed. Aeron holds
 1,000,000 commands/s on the 32-vCPU VM (5.6 ms at 1,500,000). Mulberry was at the limit at 300,000 orders/s, and
-holds 500,000 after the second round below.
+held 500,000 in two runs after the second round below.
 
 ## Roofline
 
@@ -73,6 +73,16 @@ host took 13 to 17 of the 32 vCPUs away had p99s of 350 to 1,600 ms and are left
 
 Commits over 1.8 ms took 15% of a log writer's time in a run with snapshots, and 4% in one without. The comparison uses a 4 GiB
 log, so its short runs end before the first snapshot. Aeron takes none either, but a long run would not hold these figures.
+
+`aeron-comparison/compare` at commit e2fdf89, 10 s, 12 connections. The runs were not alternated: Aeron refused more than ten
+sessions at first, and ran afterwards on another host. A third Mulberry round gave no result within 220 s, on a contended host.
+
+| System | Rate | p50 | p99 | Cores |
+|---|---|---|---|---|
+| `mulberry-spin` | 500,000 | 1.1, 1.1 | 2.7, 2.7 | 22.4, 22.4 |
+| `mulberry-block`, on a contended host | 300,000 | 2.4 | 44 | 8.8 |
+| `aeron-spin`, beside other work | 1,000,000 | 3.2 | 10.0 | 19.6 |
+| `aeron-backoff`, beside other work | 300,000 | 273 | 632 | 6.8 |
 
 ## What remains
 
