@@ -38,6 +38,7 @@ never runs, so FIX needs no "unknown" state.
   venue saw nothing lost. The logon now also names the last reported events.
 - A pending replace and an accepted mass cancel were closed on answers that a lost site can void. A posting whose remainder was all
   in doubt stayed open, because the venue ends it without a report.
+- A cancel that was resent after a crash could get a second final report, which we answered with an OrderCancelReject.
 - A long replay overflowed a queue: see [flow control](report-flow-control.md).
 
 ## Speed: a redo log in front of SQLite

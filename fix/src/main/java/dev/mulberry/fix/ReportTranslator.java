@@ -83,13 +83,24 @@ final class ReportTranslator {
         FixRequest request = orders.findRequest(report.requestId())
                 .filter(found -> found.kind() != Kind.MASS_CANCEL && !venue.wasSettled(found.id()))
                 .orElse(null);
-        if (request == null || PENDING_REPORT_TYPES.contains(report.type())) {
+        boolean pending = PENDING_REPORT_TYPES.contains(report.type());
+        if (request != null && isAnsweredCancel(request)) {
+            if (!pending) {
+                translateReport(report, order, null);
+            }
+        } else if (request == null || pending) {
             translateReport(report, order, request);
-            return;
+        } else {
+            orders.closeRequest(request.id());
+            translateReport(report, order, request);
+            venue.takeWithdrawnAmend(request.id()).ifPresent(amend -> rejectRequest(amend, Reason.TARGET_CLOSED, ""));
         }
-        orders.closeRequest(request.id());
-        translateReport(report, order, request);
-        venue.takeWithdrawnAmend(request.id()).ifPresent(amend -> rejectRequest(amend, Reason.TARGET_CLOSED, ""));
+    }
+
+    /** The venue can log a final report for each copy of a resent cancel. Only the first one answers the client's request. */
+    private boolean isAnsweredCancel(FixRequest request) {
+        return (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE)
+                && orders.findOpenRequest(request.id()).isEmpty();
     }
 
     /** Acknowledges a new order, even if its cancel or replace is already pending. */

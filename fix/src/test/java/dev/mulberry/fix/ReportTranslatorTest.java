@@ -3,21 +3,29 @@ package dev.mulberry.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.FixOrder.State;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A mass cancel is accepted, and none of its reports arrives. The next logon repeats only the cancels that are pending. */
+/** Sequences of answers that a real venue produces only in a race. */
 class ReportTranslatorTest {
+    private static final long CANCEL_ID = 5;
     private static final long MASS_CANCEL_ID = 10;
     private static final Terms FIRST_BOND_TERMS = createTerms(0);
     private static final Terms SECOND_BOND_TERMS = createTerms(1);
@@ -26,11 +34,16 @@ class ReportTranslatorTest {
 
     private Store store;
     private OrderStore orders;
+    private ReportTranslator translator;
 
     @BeforeEach
     void openStore(@TempDir Path directory) throws IOException {
         store = new Store(directory);
         orders = new OrderStore(store, "session");
+        translator = new ReportTranslator(
+                orders,
+                new VenueRequests(/* venue= */ null, orders, /* commit= */ null),
+                outbound -> sentMessages.add(outbound.message().toString().replace('\u0001', '|')));
     }
 
     @AfterEach
@@ -38,6 +51,7 @@ class ReportTranslatorTest {
         store.close();
     }
 
+    /** Its reports may be lost with the site, and the next logon repeats only the cancels that are pending. */
     @Test
     void anAcceptedMassCancelMakesTheCancelOfEveryOrderPending() {
         addAcknowledgedOrder(1, FIRST_BOND_TERMS);
@@ -71,16 +85,44 @@ class ReportTranslatorTest {
         assertThat(listPendingCancelIds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CANCEL", "REPLACE"})
+    void theReportsOfASecondCopyDoNotAnswerACancelAgain(FixRequest.Kind kind) {
+        FixOrder order = FixOrder.createPending(1, "order", FIRST_BOND_TERMS).withState(State.ACCEPTED);
+        FixOrder answeredOrder = orders.saveOrder(
+                kind == FixRequest.Kind.CANCEL
+                        ? order.withState(State.CANCELLED)
+                        : order.withReplacement(CANCEL_ID + 1, "cancel", FIRST_BOND_TERMS));
+        addAnsweredCancel(kind, order.id());
+
+        translator.onReport(createCancelReport(ReportType.CANCEL_PENDING, order.id()));
+        translator.onReport(createCancelReport(ReportType.CANCELLED, order.id()));
+
+        assertThat(sentMessages).isEmpty();
+        assertThat(orders.findOrder(order.id())).contains(answeredOrder);
+    }
+
+    @Test
+    void aCancelThatRunsAfterItsRejectionStillEndsTheOrder() {
+        addAcknowledgedOrder(1, FIRST_BOND_TERMS);
+        addAnsweredCancel(FixRequest.Kind.CANCEL, 1);
+
+        translator.onReport(createCancelReport(ReportType.CANCELLED, 1));
+
+        assertThat(sentMessages).singleElement().asString().contains("|150=4|", "|11=order-1|");
+    }
+
+    private void addAnsweredCancel(FixRequest.Kind kind, long orderId) {
+        orders.addRequest(new FixRequest(CANCEL_ID, kind, "cancel", 0, orderId, orderId, FIRST_BOND_TERMS));
+        orders.closeRequest(CANCEL_ID);
+    }
+
     private void addAcknowledgedOrder(long id, Terms terms) {
         orders.saveOrder(FixOrder.createPending(id, "order-" + id, terms).withTermsEvent(new EventId(0, 0, id)));
     }
 
     private void acceptMassCancel(Terms scope) {
         orders.addRequest(new FixRequest(MASS_CANCEL_ID, FixRequest.Kind.MASS_CANCEL, "cancel", 0, 0, 0, scope));
-        ReportTranslator translator = new ReportTranslator(
-                orders,
-                /* venue= */ null,
-                outbound -> sentMessages.add(outbound.message().toString().replace('\u0001', '|')));
         translator.onMassCancelAccepted(MASS_CANCEL_ID);
     }
 
@@ -89,6 +131,18 @@ class ReportTranslatorTest {
                 .filter(order -> order.state() == State.PENDING_CANCEL)
                 .map(FixOrder::id)
                 .toList();
+    }
+
+    private static Report createCancelReport(ReportType type, long targetRequestId) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+        new ExecutionReportEncoder()
+                .wrap(buffer, 0)
+                .reportType(type)
+                .side(Side.SELL)
+                .requestId(CANCEL_ID)
+                .targetRequestId(targetRequestId);
+        return Report.copyOf(
+                new ExecutionReportDecoder().wrap(buffer, 0, buffer.capacity(), ExecutionReportDecoder.SCHEMA_VERSION));
     }
 
     private static Terms createTerms(int instrumentId) {
