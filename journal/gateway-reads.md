@@ -26,6 +26,13 @@ The gateway's thread sets the roofline at about 1.4 million events/s per session
 formatting thread per core the export used 11 µs per event. The status search is still linear in the account's history. Request ids
 in the blocks' filters would fix that, but every replica would then decode every event once more as it writes it.
 
+## Long searches blocked short ones
+
+In a fault run on VMs, the repeats of 4 of 325,938 cancels had no answer after 25 s. We did not capture the queue, but the code had a
+matching cause, which a test reproduces. A query kept one of its session's 16 slots until its last step. During a partition a
+reconnecting dealer repeats thousands of pending cancels, and each searched to the end of the history for a final report that did
+not exist. The engine now tells that a posting's cancel is still pending, and a query releases its slot after each step.
+
 ## Shortcuts that gave wrong answers
 
 - Quota pages counted postings in price order, so trading between two pages omitted or repeated some. A copy at the leader

@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Format1Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
@@ -224,6 +225,11 @@ public final class ShardEngine {
     /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */
     public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {
         return state.requests().findFirstEventIndex(accountId, requestId, instrumentId);
+    }
+
+    /** Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet. */
+    public boolean isPostingCancelPending(Event cancelPending) {
+        return queries.isPostingCancelPending(cancelPending);
     }
 
     /** Returns the sum of the shares of {@code site} over all postings, modulo 2^64. */

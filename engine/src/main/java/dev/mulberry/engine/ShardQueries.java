@@ -3,6 +3,8 @@ package dev.mulberry.engine;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
@@ -74,6 +76,17 @@ final class ShardQueries {
                 .filter(row -> postings.isLive(row) && postings.getInstrumentId(row) == instrumentId)
                 .forEach(row -> quotas.add(describePosting(row, inFlight.getOrDefault(row, new long[MAX_SITE_COUNT]))));
         return lastRow == postings.getLastRow() ? 0 : lastRow;
+    }
+
+    boolean isPostingCancelPending(Event cancelPending) {
+        // A copy of the cancel at another site may be final already, but that would have closed the posting.
+        int posting = state.postings()
+                .findAtSite(
+                        cancelPending.getAccountId(),
+                        cancelPending.getTargetRequestId(),
+                        cancelPending.getInstrumentId(),
+                        cancelPending.getInt(EventField.POSTING_SITE));
+        return posting != NO_ROW && state.pending().containsRequest(cancelPending);
     }
 
     int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {

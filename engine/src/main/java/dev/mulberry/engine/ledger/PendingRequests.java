@@ -122,6 +122,15 @@ public final class PendingRequests extends RequestRows {
         return request;
     }
 
+    /** Returns whether the request that {@code event} accepted is still pending. */
+    public boolean containsRequest(Event event) {
+        int request = findFirstOfTarget(event);
+        while (request != NO_ROW && getRequestId(request) != event.getRequestId()) {
+            request = findNext(request);
+        }
+        return request != NO_ROW;
+    }
+
     /** Has the request reviewed again when any of {@code sites} acknowledges it. */
     public void awaitAcknowledgements(int request, int sites) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

@@ -101,7 +101,7 @@ public final class Postings extends RequestRows {
     }
 
     /** Returns the posting with this name, or {@code NO_ROW}. */
-    int findAtSite(int accountId, long requestId, int instrumentId, int postingSite) {
+    public int findAtSite(int accountId, long requestId, int instrumentId, int postingSite) {
         if (expectedPosting != NO_ROW
                 && hasKey(expectedPosting, packIds(accountId, instrumentId), requestId)
                 && getPostingSite(expectedPosting) == postingSite) {

@@ -89,13 +89,22 @@ final class RequestStatusRead {
                 break;
             }
             addReports(logged, event);
-            if (ReportWriter.isTerminal(event)) {
+            if (ReportWriter.isTerminal(event) || isUnfinishedCancel(event)) {
                 step.sendLast(reports);
                 return true;
             }
         }
         reports.clear();
         return false;
+    }
+
+    /**
+     * A search would read to the end of the history and find nothing. During a partition a dealer has thousands of such
+     * cancels, and repeats them on every new connection.
+     */
+    private boolean isUnfinishedCancel(Event candidate) {
+        return candidate.getType() == EventType.CANCEL_PENDING
+                && step.shard().getEngine().isPostingCancelPending(candidate);
     }
 
     private void searchHistory(Cursor after, long minTimestamp) {

@@ -14,7 +14,10 @@ final class PendingQuery {
 
         boolean isClosed();
 
-        /** Takes frames of the client protocol, which are valid only during the call. */
+        /**
+         * Takes frames of the client protocol, which are valid only during the call. Unless {@code last} is true, the
+         * receiver submits the query again for its next step.
+         */
         void onResult(DirectBuffer frames, boolean last);
 
         void onFailure(Rejection rejection);

@@ -78,12 +78,8 @@ final class QueryRouter {
             formatHistoryPage(step, BatchReader.copyBytes(frames, 0, frames.capacity()));
             return;
         }
-        boolean last = result.last() != 0;
         step.query.continuation.setAll(result::continuation);
-        step.receiver.onResult(frames, last);
-        if (!last) {
-            submitQuery(step.query, step.receiver);
-        }
+        step.receiver.onResult(frames, result.last() != 0);
     }
 
     long poll(long nowNanos) {

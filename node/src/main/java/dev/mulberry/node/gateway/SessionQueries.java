@@ -15,8 +15,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a few queries of each session at a time, so that no session can flood the leaders or its own output. */
+/**
+ * Runs a few query steps of each session at a time, so that no session can flood the leaders or its own output.
+ *
+ * <p>A query releases its slot after each step, and new and unfinished queries take turns. A short query therefore never waits
+ * for the end of a long search through history, nor the search for a stream of short queries.
+ */
 final class SessionQueries implements CommandQueue.DuplicateListener {
     private static final int MAX_RUNNING_COUNT = 16;
     private static final int MAX_QUEUED_COUNT = 16 * 1024;
@@ -60,16 +66,20 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         if (backlog.runningCount < MAX_RUNNING_COUNT) {
             backlog.runningCount++;
             router.submitQuery(call.query, call);
-        } else if (backlog.queuedCalls.size() < MAX_QUEUED_COUNT) {
-            backlog.queuedCalls.add(call);
+        } else if (backlog.newCalls.size() + backlog.unfinishedCalls.size() < MAX_QUEUED_COUNT) {
+            backlog.newCalls.add(call);
         } else {
             call.failureHandler.accept(TOO_MANY_QUERIES);
         }
     }
 
+    private Backlog getBacklog(Session session) {
+        return Objects.requireNonNull(backlogsBySession.get(session));
+    }
+
     private void startNextCall(Session session) {
-        Backlog backlog = Objects.requireNonNull(backlogsBySession.get(session));
-        Call next = session.isClosed() ? null : backlog.queuedCalls.poll();
+        Backlog backlog = getBacklog(session);
+        Call next = session.isClosed() ? null : backlog.takeNextCall();
         if (next != null) {
             router.submitQuery(next.query, next);
         } else if (--backlog.runningCount == 0) {
@@ -78,8 +88,16 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
     }
 
     private static final class Backlog {
-        final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+        final ArrayDeque<Call> newCalls = new ArrayDeque<>();
+        final ArrayDeque<Call> unfinishedCalls = new ArrayDeque<>();
         int runningCount;
+        private boolean lastCallWasNew;
+
+        @Nullable
+        Call takeNextCall() {
+            lastCallWasNew = unfinishedCalls.isEmpty() || (!lastCallWasNew && !newCalls.isEmpty());
+            return (lastCallWasNew ? newCalls : unfinishedCalls).poll();
+        }
     }
 
     private final class Call implements PendingQuery.Receiver {
@@ -109,9 +127,10 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
             if (query.duplicatePosition != 0 && !session.isClosed()) {
                 new FrameReader().read(frames, 0, frames.capacity(), this::confirmRepeatedFill);
             }
-            if (last) {
-                startNextCall(session);
+            if (!last) {
+                getBacklog(session).unfinishedCalls.add(this);
             }
+            startNextCall(session);
         }
 
         @Override
