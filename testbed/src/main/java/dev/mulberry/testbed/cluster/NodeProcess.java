@@ -25,9 +25,17 @@ final class NodeProcess {
 
     /**
      * Stops process $0 until standard input closes. A stopped node cannot notice that its parent died, so this shell
-     * outlives the parent just long enough to let the node continue and exit.
+     * outlives the parent just long enough to let the node continue and exit. The signal is asynchronous, so the script prints
+     * its line only once Linux lists no thread of the process as running or sleeping.
      */
-    private static final String PAUSE_SCRIPT = "trap '' INT TERM HUP; kill -STOP $0; echo; read line; kill -CONT $0";
+    private static final String PAUSE_SCRIPT = """
+            trap '' INT TERM HUP
+            kill -STOP $0
+            while grep -qs '^State:.[RS]' /proc/$0/task/*/status; do :; done
+            echo
+            read line
+            kill -CONT $0
+            """;
 
     private final Path configurationFile;
     private final NodeConfiguration node;
