@@ -119,12 +119,12 @@ final class FinalVerification {
                     orders.add(trader.send(id -> Order.buy(id, instrument, PROBE_PRICE, PROBE_ORDER_QUANTITY))));
         }
         requireFilled(orders);
+        simulation.runUntilNone(checker::findDifference);
         // A delayed command of the fault phase can still select this policy.
         if (checker.hasPolicy(PolicyKind.STATIC)) {
             return;
         }
 
-        simulation.runUntilNone(checker::findDifference);
         // A refusal is legal while sites are busy or cut off. Now none is, so one order must get every site's quota.
         long remainder = PROBE_POSTING_QUANTITY - traders.size() * PROBE_ORDER_QUANTITY;
         // The batched baseline grants every 100 ms, so the default wait has no room for a second request.
