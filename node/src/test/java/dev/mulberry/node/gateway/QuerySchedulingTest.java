@@ -40,7 +40,7 @@ class QuerySchedulingTest extends VenueFixture {
 
     @Test
     void cancelsThatAPartitionKeepsPendingAreRepeatedWithoutASearch() {
-        streamPostingIds().forEach(postingId -> dealer.post(postingId, 2, 3000));
+        streamPostingIds().forEach(postingId -> dealer.post(postingId, 0, 3000));
         venue.runMillis(30);
         venue.shipping = false;
         cancelPostings();
@@ -68,7 +68,7 @@ class QuerySchedulingTest extends VenueFixture {
     }
 
     private void cancelPostings() {
-        streamPostingIds().forEach(postingId -> dealer.cancel(postingId + CANCEL_COUNT, 2, postingId));
+        streamPostingIds().forEach(postingId -> dealer.cancel(postingId + CANCEL_COUNT, 0, postingId));
     }
 
     private List<BooleanType> listLastFlags() {
