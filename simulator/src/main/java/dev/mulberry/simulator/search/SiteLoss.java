@@ -15,6 +15,7 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class SiteLoss {
     private static final Duration BACKUP_COMMIT_TIME = Duration.ofMillis(100);
 
     private static final int MAX_RETIREMENT_SECONDS = 10;
+    private static final String IDENTITY_PATH = "site-identity";
 
     private final Map<SimulatedNode, MemoryFileSystem> backups = new LinkedHashMap<>();
     private final Simulation simulation;
@@ -172,5 +174,21 @@ final class SiteLoss {
         recorder.recordOccurrence("fault.retired_disks_" + faults.size(), siteName);
         simulation.runFor(choices.chooseDuration(4000));
         faults.forEach(Fault::heal);
+        backups.keySet().stream().filter(this::hasRetiredIdentity).forEach(this::emptyDisk);
+    }
+
+    /** An empty disk adopts the retired identity if it hears only retired disks. The operator must then empty it again. */
+    private boolean hasRetiredIdentity(SimulatedNode node) {
+        MemoryFileSystem disk = node.getDisk();
+        return disk.exists(IDENTITY_PATH)
+                && backups.values().stream()
+                        .anyMatch(backup ->
+                                Arrays.equals(backup.getContents(IDENTITY_PATH), disk.getContents(IDENTITY_PATH)));
+    }
+
+    private void emptyDisk(SimulatedNode node) {
+        recorder.recordOccurrence("fault.retired_identity_adopted", node);
+        node.replaceDisk(new MemoryFileSystem());
+        node.start();
     }
 }
