@@ -97,7 +97,7 @@ Two runs on this code failed, and each was followed by a change to the audit, no
 | The unit restarts a failed node | `systemd-analyze verify` | It parses. It kept systemd's default limit of five starts, and resolved a relative `data_directory` on the operator's machine. Both are fixed; it has still not run under systemd |
 | The alert rules parse, and name real metrics and buckets | `promtool check rules` and `check metrics` 2.42, and a node's `/metrics` | Holds. Counters have no help text. No alert was made to fire |
 | Both TLS streams survive key updates, a full socket, a reset and `close_notify`, and deliver nothing corrupt | tcnative's `ssl.c`, `SslHandler`; `TlsStreamTest`, against the JDK's TLS | Holds. `SslHandler` closes before it reports why, so the portable stream lost the cause; fixed |
-| One AES-GCM key may serve a whole connection | RFC 8446 section 5.5, as quoted in Erlang's `ssl` | **Open:** it recommends a key update after 2^24.5 full records, about 390 GB. A node answers key updates but starts none, so a busy peer connection slowly loses some of that 2^-57 margin |
+| One AES-GCM key may serve a whole connection | RFC 8446 section 5.5, as quoted in Erlang's `ssl` | **False:** it recommends a key update after 2^24.5 full records, about 390 GB. Since 0.3.0 a connection closes after 256 GiB |
 | An older node only meets unknown *kinds* of control change | Code | **False:** an unknown policy name or restriction stopped it. It now asks for an upgrade |
 
 ## The audit of 0.2.0
@@ -154,7 +154,79 @@ seeds on cbb1c20, 8 of 30,000 on acbafa8 and 1 of 30,000 on 3963134.
 | 3963134 | VMs | 14,000 | A site's machines destroyed; retired, and replaced on new ones | Passed |
 | 3963134 | One host | 145,000 | Seed 3 | **Failed:** 40 of 202,675 cancels late |
 
+## The audit of 0.3.0
+
+A third reviewer added 11 rules, 39 in all: for limits, cancel-on-disconnect, FIX, retention, and an order's minimum at a cut-off.
+Price-time priority, export, placement and FIX drop copies still have only their own tests.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A cut-off could leave a FOK order partly filled, and the manual only said so | Code | The fills of one match are imported together. A match of over 1 MB is still split |
+| The FIX gateway sent no heartbeat and never timed out a client, so cancel-on-disconnect missed a dead one | QuickFIX/J sets the interval in its own acceptor, which the gateway does not use | The gateway sets it |
+| After a site loss, FIX fills that were newer than the saved resume token were never busted | 1,342 of 8,484 fills | The session resumes with its unconfirmed events |
+| A FIX posting whose remainder was all in doubt stayed open | 31 violations in one run | It is cancelled |
+| A FIX order that was replaced at once got no acknowledgement | 30 violations in 5,049 orders | It gets one in any state |
+| A FIX replace or mass cancel whose first answer was lost with its site was never settled | 1 of 2,887 replaces; code | Both are continued. The mass cancel has no test |
+| A FIX replace with an unknown outcome was rejected; a failed lookup refused a mass cancel; Yield and Spread were ignored | Code, against volume 4 of FIX 4.4 | The posting is cancelled; the message is resent; both are refused |
+| A resent FIX cancel was answered twice | 3 of 1,613, on VMs | Only its first final report answers it |
+| A repeat of a final cancel got no answer in 23 to 31 s | 4 of 325,938, on VMs | A session's queries take turns, and a pending cancel needs no search. A unit test shows the blocking; that it caused these four is inferred |
+| The previous audit's late cancels, and seed 17520 | Above | [history-thread.md](history-thread.md), [site-loss.md](site-loss.md) |
+
+Following one order found no detour. It found two pairs of classes in `node` that shared a name, and steps that the architecture page
+omitted. The manual understated the delay of deferred reports, and omitted two limits of cancel-on-disconnect. These are corrected.
+
+| Assumption | Read against | Result |
+|---|---|---|
+| Logon, sequence gaps, resends and timers | QuickFIX/J 2.3.1: the message handling of `Session`, and `AcceptorIoHandler` | Holds, except for the heartbeats |
+| −1 does not block, and no wake-up is lost; a receive returns 0 if it would block and −1 at the end | Netty 4.2.21: sources of `ManualIoEventLoop` and `Socket` | Holds |
+| A cancelled registration leaves epoll; removing `SslHandler` releases its engine once | The calls in the bytecode of 4.2.21, whose sources were unavailable, and an earlier `EpollIoHandler` | Holds |
+
+**Wrong guesses.** 700,000 equal fills compress to 4 bytes each, so the first retention run filled no segment. And the checker demanded
+answers to postings of a session whose reports it did not record, at a site that was then lost.
+
+### Changed fault tests
+
+| Change | As strict? |
+|---|---|
+| `FailoverStallTest` | **Weaker by default:** a pause, power loss or cut may stall 300 ms instead of 110 to 200. The old limits were first replaced, and after review are tested with `fast_failure_detection` |
+| `FailoverTest` keeps its limit, but sets the former 80 ms timeout | Yes for that setting. The default of 260 ms is tested against 400 ms |
+| The final probes allow for a late change to the `static` policy (seeds 20022 and 2096) | Yes. They still demand the whole quantity |
+| The simulated operator empties a disk that adopted a retired identity (seed 12392) | Yes. All three disks were old or empty, and this is the documented remedy |
+| Simulated archive copies keep both files of one name | Yes. It follows the corrected procedure |
+| `FixGatewayTest` restarts the gateway before the retirement, and expects a cancel for an unknown replace | The first is stricter; the second had demanded the fault |
+| `BackgroundQueueTest` shares time instead of turns | Yes. It follows the fix |
+
+### Runs
+
+All but seeds 3 and 60 had `--features limits,disconnects,fix`. The virtual machines were as above, with `--seconds 80 --accounts 96`.
+Peak runs asked for 150,000 requests/s.
+
+| Test bed | Seed and faults | Requests/s sent | 08a9977 | ddc7b77 |
+|---|---|---|---|---|
+| One host | 3, with `--seconds 50 --accounts 960 --node-setting log_mib=256` | 98,000; 112,000 | Passed | Passed |
+| One host | 4, likewise, and site b lost | 96,000; 112,000 | Passed | Passed |
+| One host, five replicas | 72, with retention, and site c replaced | 4,000 | Passed | Passed |
+| One host | 60, site a lost | 6,000 | Passed | Passed |
+| VMs | 2: power loss of a node and a site, a clock 2 s fast, a full disk, a partition | 142,000; 145,000 | **Failed:** the two faults on VMs above | **Failed:** 90 cancels late |
+| VMs | 5: a site cut off, erased, retired and replaced | 46,000 | Passed | Not repeated |
+| Simulator | Seeds from 1 | | 2 of about 12,400 failed, both in the test code | 15,000 passed; 14 of 14 planted bugs caught |
+
+Before the freeze, four of six runs at 4,000 to 6,000 requests/s failed, with the FIX faults and wrong guesses above.
+
+| Checks on ddc7b77 | VMs | One host, seed 4 |
+|---|---|---|
+| 1: posting states within their quantity | 4,999,607 | 3,682,883 |
+| 2: reports in the final history; confirmed fill reports of the lost site kept | 20,999,116; none | 12,923,065; 3,336,228 |
+| 3: events identical at every live site | 14,547,493 | 7,834,556 |
+| 4: cancels, none refused; over 5 s late | 328,248; **90** | 171,509; 0 |
+| 5: events within the clock bound | 11,526,498 | 5,947,916 |
+| Orders within their limits; postings cancelled on disconnect; FIX fills that match the history | 2,597; 304; 12,374 | 2,506; 96; 10,034 |
+
 ### Open
 
-- **Seed 20022.** A DAY order that rests while the `static` policy is selected appears not to resume gathering after the policy changes.
-- The audit's seed 60 left nothing unsold in two more runs, but its faults have changed, so the earlier failure stays unexplained.
+- **Late cancels at a recovering site.** The last run on VMs violated `CANCEL_IS_LOCAL` and no other rule. The three printed examples were
+  on two quiet shards of site b. They were answered after 5.7 to 8.1 s, and all were stamped within 32 ms. That site's third node had
+  rejoined 7 s earlier, after the power loss, and was still warming up, while a partition of site a was ending. No loop iteration at
+  site b took over 1 s. The cause is unknown. Two untested candidates: a cancel waits until its session's report stream has started
+  (`CommandQueue.addCommand`), and a node takes logons during its warm-up. The same faults on 08a9977 made no cancel late.
+- Seed 60 left nothing unsold in two more runs, so its failure on 0.1.0 stays unexplained.
