@@ -58,3 +58,9 @@ in the engine. When other tenants slow the engine from 28 to 37 ns per byte they
 A 180-byte `send` on loopback costs 6 µs in C with four hot connections on one CPU, 8 µs with 1,000, and 8 to 10 µs between CPUs. So the
 guess that cache misses between cores (280 ns each) make sockets slow was wrong, and placing clients beside their gateway would not help.
 Reno instead of BBR saves 3% of that call; edge-triggered epoll and fixed buffer sizes save nothing.
+
+Those were exploratory runs, stopped before their check. The release's five checked runs of 60 s had p99s of 14 to 18 ms. Three alternating
+runs of 20 s had 41, 12 and 25 ms, where 0.2.0 had had 29, 20 and 33 on another occasion; the two releases were never run alternately.
+
+Three runs with a node killed at the peak had p99s of 0.6 to 4.5 s, against 0.3 s in one run of 0.2.0. Two of them were on a contended host, but the
+worst was not. A larger backlog at the new leaders is one suspect, beside saturated gateways and the later start of overload shedding.
