@@ -64,3 +64,5 @@ runs of 20 s had 41, 12 and 25 ms, where 0.2.0 had had 29, 20 and 33 on another 
 
 Three runs with a node killed at the peak had p99s of 0.6 to 4.5 s, against 0.3 s in one run of 0.2.0. Two of them were on a contended host, but the
 worst was not. A larger backlog at the new leaders is one suspect, beside saturated gateways and the later start of overload shedding.
+An unchecked alternating comparison of that kill met a contended host, and only one of three pairs finished in time. Its worst second had a p99
+of 3,113 ms with 0.2.0 and 203 ms with 0.3.0. So both releases can collapse, and which is better is not known.
