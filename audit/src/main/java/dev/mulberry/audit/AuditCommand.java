@@ -8,6 +8,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import dev.mulberry.testbed.schedule.FaultSchedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,9 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Option(names = "--seed", description = "Selects the requests and the faults.")
     private long seed = System.currentTimeMillis();
+
+    @Option(names = "--faults", description = "A fault schedule, as for mulberry bench, instead of the random faults.")
+    private @Nullable Path faultsFile;
 
     @Option(
             names = "--lose-site",
@@ -140,7 +144,9 @@ public final class AuditCommand implements Callable<Integer> {
 
     private boolean auditLocalCluster(Path directory) throws IOException, InterruptedException, ExecutionException {
         LOG.info("Starting {} nodes per site in {}", replicaCount, directory);
-        try (LocalCluster cluster = LocalCluster.start(buildClusterOptions(directory))) {
+        LocalClusterOptions options = buildClusterOptions(directory);
+        FaultSchedule schedule = faultsFile == null ? null : FaultSchedule.read(faultsFile, options);
+        try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(READY_TIMEOUT);
             // The site that will be lost is the hardest case for its FIX gateway and for its archived history.
             int featureSite = Objects.requireNonNullElse(lostSite, Site.A).id;
@@ -151,7 +157,12 @@ public final class AuditCommand implements Callable<Integer> {
                 FaultInjector faults = new FaultInjector(
                         cluster, run.getRecorder().getIncidents().isolations());
                 int phaseCount = lostSite == null ? 1 : replacesSite ? 3 : 2;
-                faults.injectFaults(seed, Duration.ofSeconds(durationSeconds).dividedBy(phaseCount));
+                if (schedule == null) {
+                    faults.injectFaults(
+                            seed, Duration.ofSeconds(durationSeconds).dividedBy(phaseCount));
+                } else {
+                    faults.applySchedule(schedule);
+                }
                 if (lostSite != null) {
                     loseSite(lostSite.id, run, faults);
                 }

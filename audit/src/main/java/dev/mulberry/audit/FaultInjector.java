@@ -10,8 +10,11 @@ import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.Fault.Kind;
 import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.schedule.FaultSchedule;
+import dev.mulberry.testbed.schedule.FaultSchedule.TimedFault;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -79,6 +82,16 @@ final class FaultInjector {
                 sequence.get();
             }
         }
+    }
+
+    /** Applies {@code schedule}, whose times count from this call, and returns when all running nodes are ready. */
+    void applySchedule(FaultSchedule schedule) throws InterruptedException {
+        Instant start = Instant.now();
+        for (TimedFault timedFault : schedule.faults()) {
+            Thread.sleep(Duration.between(Instant.now(), start.plusMillis(timedFault.timeMillis())));
+            applyFault(timedFault.fault());
+        }
+        cluster.waitUntilReady(RECOVERY_TIMEOUT);
     }
 
     /** Cuts {@code site} off, so that it holds unconfirmed fills, and then erases all its nodes. */

@@ -23,6 +23,7 @@ public final class Findings {
     private record Tally(LongAdder checkCount, AtomicLong violationCount, Queue<String> examples) {}
 
     private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
+    private final CancelLatencies cancelLatencies = new CancelLatencies();
 
     public Findings() {
         for (Rule rule : Rule.values()) {
@@ -34,7 +35,7 @@ public final class Findings {
     public void checkShard(ShardRecord shard) {
         Map<Long, RequestTrace> tracesById = RequestTrace.collectTraces(shard);
         new HistoryCheck(shard, this).checkHistory(tracesById);
-        new RequestCheck(shard, this).checkRequests(tracesById.values());
+        new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
@@ -61,9 +62,9 @@ public final class Findings {
                 .toList();
     }
 
-    /** Returns the first violations of each rule, followed by a table of all rules. */
+    /** Returns the latencies of cancels, the first violations of each rule, and a table of all rules. */
     public String formatReport() {
-        StringBuilder text = new StringBuilder();
+        StringBuilder text = new StringBuilder(cancelLatencies.formatReport());
         tallies.forEach((rule, tally) -> tally.examples()
                 .forEach(example -> text.append(("%s: %." + MAX_EXAMPLE_LENGTH + "s%n").formatted(rule, example))));
         text.append("%-13s%-32s%12s%12s%n".formatted("promise", "rule", "checks", "violations"));

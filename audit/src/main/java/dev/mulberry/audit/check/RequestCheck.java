@@ -33,6 +33,7 @@ final class RequestCheck {
 
     private final ShardRecord shard;
     private final Findings findings;
+    private final CancelLatencies cancelLatencies;
 
     /** For each site, maps the second in which requests were sent to the earliest time at which the shard answered one. */
     private final List<NavigableMap<Long, Long>> answerTimesBySite = Stream.<NavigableMap<Long, Long>>generate(
@@ -40,9 +41,10 @@ final class RequestCheck {
             .limit(Protocol.MAX_SITE_COUNT)
             .toList();
 
-    RequestCheck(ShardRecord shard, Findings findings) {
+    RequestCheck(ShardRecord shard, Findings findings, CancelLatencies cancelLatencies) {
         this.shard = shard;
         this.findings = findings;
+        this.cancelLatencies = cancelLatencies;
     }
 
     void checkRequests(Collection<RequestTrace> traces) {
@@ -182,10 +184,9 @@ final class RequestCheck {
                     answers.stream().mapToLong(Received::wallNanos).min().orElseThrow();
             Map.Entry<Long, Long> laterRequest =
                     answerTimesBySite.get(sent.site()).higherEntry(TimeUnit.NANOSECONDS.toSeconds(sent.wallNanos()));
-            findings.verifyRule(
-                    Rule.CANCEL_IS_LOCAL,
-                    laterRequest == null || answerNanos <= laterRequest.getValue() + MAX_CANCEL_DELAY_NANOS,
-                    trace::toString);
+            long delayNanos = laterRequest == null ? 0 : answerNanos - laterRequest.getValue();
+            cancelLatencies.addCancel(sent.site(), sent.wallNanos(), answerNanos - sent.wallNanos(), delayNanos);
+            findings.verifyRule(Rule.CANCEL_IS_LOCAL, delayNanos <= MAX_CANCEL_DELAY_NANOS, trace::toString);
         }
     }
 }
