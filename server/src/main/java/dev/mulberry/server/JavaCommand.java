@@ -4,11 +4,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the command line of another JVM that runs the same JDK and class path as this one. */
+/** Builds the command line of another JVM that runs the same JDK as this one. */
 public final class JavaCommand {
     private JavaCommand() {}
 
+    public static String getCurrentClassPath() {
+        return System.getProperty("java.class.path");
+    }
+
+    /** Uses the class path of this JVM. */
     public static List<String> buildCommand(List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
+        return buildCommand(jvmOptions, getCurrentClassPath(), mainClass, arguments);
+    }
+
+    public static List<String> buildCommand(
+            List<String> jvmOptions, String classPath, Class<?> mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
@@ -19,7 +29,7 @@ public final class JavaCommand {
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+        command.addAll(List.of("-cp", classPath, mainClass.getName()));
         command.addAll(arguments);
         return command;
     }

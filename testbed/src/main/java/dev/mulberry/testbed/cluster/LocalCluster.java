@@ -37,8 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(ClusterConfiguration configuration, LocalClusterOptions options) {
         this.configuration = configuration;
         for (NodeConfiguration node : configuration.nodes()) {
-            processesByNodeId.put(
-                    node.nodeId(), new NodeProcess(configuration, node, options.getClockOffsetMillis(node.nodeId())));
+            processesByNodeId.put(node.nodeId(), new NodeProcess(configuration, node, options));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.mulberry.testbed.cluster;
 
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.server.JavaCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  * @param generatorCpuCount if positive, the CPUs to reserve for a load generator; each loop then gets a CPU of its own
  *     if there are enough. Only for an otherwise idle machine
  * @param nodeSettings keys of the cluster file's {@code [defaults]} table, with values in TOML syntax
+ * @param initialClassPath the class path of each node's first start. A restart uses this JVM's, and can thus be an upgrade
  */
 public record LocalClusterOptions(
         Path directory,
@@ -29,7 +31,8 @@ public record LocalClusterOptions(
         Duration roundTrip,
         Duration maxClockOffset,
         int generatorCpuCount,
-        Map<String, String> nodeSettings) {
+        Map<String, String> nodeSettings,
+        String initialClassPath) {
 
     public LocalClusterOptions {
         if (siteCount != 1 && siteCount != NodeId.MAX_SITE_COUNT) {
@@ -76,6 +79,7 @@ public record LocalClusterOptions(
         private int generatorCpuCount;
         private Duration roundTrip = Duration.ofMillis(70);
         private Duration maxClockOffset = Duration.ofMillis(300);
+        private String initialClassPath = JavaCommand.getCurrentClassPath();
 
         private Builder(Path directory) {
             this.directory = directory;
@@ -126,6 +130,11 @@ public record LocalClusterOptions(
             return this;
         }
 
+        public Builder initialClassPath(String initialClassPath) {
+            this.initialClassPath = initialClassPath;
+            return this;
+        }
+
         public LocalClusterOptions build() {
             return new LocalClusterOptions(
                     directory,
@@ -137,7 +146,8 @@ public record LocalClusterOptions(
                     roundTrip,
                     maxClockOffset,
                     generatorCpuCount,
-                    Map.copyOf(nodeSettings));
+                    Map.copyOf(nodeSettings),
+                    initialClassPath);
         }
     }
 }

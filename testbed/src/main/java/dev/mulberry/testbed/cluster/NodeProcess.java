@@ -42,17 +42,19 @@ final class NodeProcess {
     private final Path logFile;
     private final Path savedDirectory;
     private long clockOffsetMillis;
+    private String nextClassPath;
     private @Nullable Process pauseProcess;
 
     /** Null after a requested kill, so a process that is set and not alive has exited on its own. */
     private volatile @Nullable Process process;
 
-    NodeProcess(ClusterConfiguration cluster, NodeConfiguration node, long clockOffsetMillis) {
+    NodeProcess(ClusterConfiguration cluster, NodeConfiguration node, LocalClusterOptions options) {
         this.configurationFile = cluster.file();
         this.node = node;
         this.logFile = cluster.file().resolveSibling("logs").resolve(node.getName() + ".log");
         this.savedDirectory = node.dataDirectory().resolveSibling(node.getName() + ".saved");
-        this.clockOffsetMillis = clockOffsetMillis;
+        this.clockOffsetMillis = options.getClockOffsetMillis(node.nodeId());
+        this.nextClassPath = options.initialClassPath();
     }
 
     NodeConfiguration getNode() {
@@ -93,11 +95,12 @@ final class NodeProcess {
         List<Integer> previousCpus = CpuAffinity.getCurrentCpus();
         CpuAffinity.restrictCurrentThread(bootstrap ? previousCpus : node.cpus().loopCpus());
         try {
-            process = new ProcessBuilder(
-                            JavaCommand.buildCommand(node.resources().getJvmOptions(), SupervisedNode.class, arguments))
+            process = new ProcessBuilder(JavaCommand.buildCommand(
+                            node.resources().getJvmOptions(), nextClassPath, SupervisedNode.class, arguments))
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(logFile.toFile()))
                     .start();
+            nextClassPath = JavaCommand.getCurrentClassPath();
         } finally {
             CpuAffinity.restrictCurrentThread(previousCpus);
         }
