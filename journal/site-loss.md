@@ -19,7 +19,26 @@ request at a lost site; it now demands an outcome for every order. Orders import
 A log could close between two fills of a FOK order. A flag on each fill below the minimum would be exact, but needs a new rules version.
 The importer instead holds a partial fill back until the next event that cannot belong to the same match, or until the source's heartbeat
 shows that its log ends there. My first version let an `IMPORTED` event end a match only once its dependencies were met. Seed 4 deadlocked,
-because those dependencies included the held fill. A match above 1 MB is still split.
+because those dependencies included the held fill.
+
+That left a match above 1 MB, the size of a command. `LargeMatchTest` reproduces it.
+
+| Option | Verdict |
+|---|---|
+| Receive the whole match, then propose it as several commands | A change of leader between them still splits it |
+| Stage the parts in the replicated state, and import them with the last | Exact, but needs a new snapshot format, which 0.3.0 cannot read during an upgrade, and a shard could stage 2,097,152 fills |
+| The leader refuses a large order before it is logged | Needs no version, but misses an order that rests while the book grows |
+| **The engine expires an order that needs over 4,096 fills to reach its minimum** | Chosen. It also refuses the FOK orders between that and 1 MB, which used to fill |
+
+A fill with its transfer and release takes at most 201 bytes, so 4,096 fit in one command. Later fills are unlimited and may be split. The
+reason is the existing `QUANTITY_LIMIT`, because clients and sites of 0.3.0 decode the event. Only a book of over 4,096 postings is walked twice.
+
+The limit alone was not enough. No event separates the partial fills of resting orders that one arrival of quota fills, so the importer
+took them for one match, and split it at 1 MB inside any of them. It now ends a command before an order's first fill.
+
+The limit is rules version 3, at which 0.3.0 stops. Each node asks the nodes of its site for their versions, and a leader logs 3 once all have
+it. Asking only the group's members would let placement add an old node later. The agreed version is kept in the shard's state, not in reference
+data, which a restarted node can have later than its first leadership. It follows the last value of the snapshot's scalar table, where 0.3.0 does not read.
 
 ## A second site lost before the join is complete
 

@@ -12,6 +12,12 @@ public final class EntryWriter {
     /** The length of an entry without commands. */
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH + EntryHeaderEncoder.BLOCK_LENGTH;
 
+    /** The rules version of the oldest release that can share a site with this one. */
+    public static final int MIN_RULES_VERSION = 2;
+
+    /** The newest rules version that this release applies. */
+    public static final int MAX_RULES_VERSION = EntryHeaderEncoder.SCHEMA_VERSION;
+
     private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder messageHeader = new MessageHeaderEncoder();
     private final EntryHeaderEncoder entryHeader = new EntryHeaderEncoder();
@@ -30,7 +36,7 @@ public final class EntryWriter {
     }
 
     /**
-     * Writes the header, before or after the commands.
+     * Writes the header, with {@link #MAX_RULES_VERSION}, before or after the commands.
      *
      * @param wallNanos a wall reading that passed the clock check, or {@code HybridTimestamp.UNSTAMPED}
      * @param shardTimeNanos {@link ShardEngine#getShardTimeNanos} when leadership began, plus the monotonic time since
@@ -42,6 +48,11 @@ public final class EntryWriter {
                 .wallNanos(wallNanos)
                 .shardTimeNanos(shardTimeNanos)
                 .originVerified(CommandWriter.encodeFlag(originVerified));
+    }
+
+    /** Changes the rules version of the header that was just written. */
+    public void setRulesVersion(int rulesVersion) {
+        messageHeader.version(rulesVersion);
     }
 
     public boolean hasCommands() {

@@ -66,6 +66,11 @@ public final class ShardEngine {
         return state.settings();
     }
 
+    /** Returns the rules version of the last entry, or 0 if that is unknown. A leader never logs a lower one. */
+    public int getRulesVersion() {
+        return state.controls().getRulesVersion();
+    }
+
     /** Returns the shard time of the last entry. A new leader continues from it. */
     public long getShardTimeNanos() {
         return state.clock().getShardTimeNanos();

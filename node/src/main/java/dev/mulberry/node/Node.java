@@ -3,6 +3,7 @@ package dev.mulberry.node;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
@@ -67,6 +68,7 @@ public final class Node {
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
+        controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);

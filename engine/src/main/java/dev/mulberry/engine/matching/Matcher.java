@@ -9,6 +9,7 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.SumTrees;
 import java.util.function.IntConsumer;
 
@@ -17,6 +18,15 @@ public final class Matcher {
     /** The most postings that one search examines in vain. Those whose minimum exceeds the order cost nothing. */
     public static final int MAX_SKIPPED_POSTINGS = 1024;
 
+    /**
+     * The most fills with which an order may reach its minimum. Another site must import them in one command, or the loss of
+     * this site could leave the order below its minimum. A fill with its quota moves takes about 200 bytes at most.
+     */
+    public static final int MAX_FILLS_TO_MINIMUM = 4096;
+
+    private static final int FILL_LIMIT_RULES_VERSION = 3;
+
+    private final Controls controls;
     private final Books books;
     private final Postings postings;
     private final SumTrees trees;
@@ -26,6 +36,7 @@ public final class Matcher {
 
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, IntConsumer fillHandler) {
+        controls = state.controls();
         books = state.books();
         postings = state.postings();
         trees = postings.getTrees();
@@ -34,37 +45,50 @@ public final class Matcher {
         this.fillHandler = fillHandler;
     }
 
-    /** Fills as much of {@code order} as possible, or nothing if that is less than its required quantity. */
+    /** Fills as much of {@code order} as possible, or nothing if it cannot reach its required quantity. */
     public void match(Order order) {
         long required = order.getRequiredQuantity();
-        if (required > 1 && computeFillable(order) < required) {
+        if (required > 1 && (computeFillable(order) < required || exceedsFillLimit(order))) {
             return;
         }
-        long filled = walkPostings(order, true);
+        long filled = walkPostings(order, Integer.MAX_VALUE, /* execute= */ true);
         if (filled > 0 && filled < required) {
             throw new IllegalStateException(
                     "order " + order.getRequestId() + " filled " + filled + ", below its minimum " + required);
         }
     }
 
+    /** Returns whether the shares hold the order's required quantity, but only in over {@link #MAX_FILLS_TO_MINIMUM} fills. */
+    public boolean exceedsFillLimit(Order order) {
+        long required = order.getRequiredQuantity();
+        return required > MAX_FILLS_TO_MINIMUM
+                && trees.getTotal(order.getBook(), Postings.WEIGHT_OFFERED) > MAX_FILLS_TO_MINIMUM
+                && controls.getRulesVersion() >= FILL_LIMIT_RULES_VERSION
+                && computeFillable(order) >= required
+                && walkPostings(order, MAX_FILLS_TO_MINIMUM, /* execute= */ false) < required;
+    }
+
     private long computeFillable(Order order) {
         return books.hasMinimums(order.getBook())
-                ? walkPostings(order, false)
+                ? walkPostings(order, Integer.MAX_VALUE, /* execute= */ false)
                 : trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank());
     }
 
-    /** Returns the quantity that the order takes, and logs the fills if {@code execute} is set. */
-    private long walkPostings(Order order, boolean execute) {
+    /** Returns the quantity that the order takes in up to {@code maxFillCount} fills, and logs them if {@code execute} is set. */
+    private long walkPostings(Order order, int maxFillCount, boolean execute) {
         long initialRemaining = order.getRemaining();
         long remaining = initialRemaining;
+        int fillCount = 0;
         int skippedCount = 0;
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_TRADABLE);
         while (posting != NO_ROW
                 && postings.getRank(posting) <= order.getLimitRank()
+                && fillCount < maxFillCount
                 && skippedCount < MAX_SKIPPED_POSTINGS) {
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (escrow.isValidFillSize(posting, quantity)) {
                 remaining -= quantity;
+                fillCount++;
                 if (execute) {
                     logFill(order, posting, quantity);
                 }

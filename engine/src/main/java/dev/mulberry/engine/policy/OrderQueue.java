@@ -86,7 +86,9 @@ public final class OrderQueue {
         if (order.getRemaining() == 0) {
             return;
         }
-        if (order.isDay()) {
+        if (matcher.exceedsFillLimit(order)) {
+            logExpiry(order, Reason.QUANTITY_LIMIT);
+        } else if (order.isDay()) {
             log.append(order.beginEvent(log, EventType.ORDER_RESTING));
             int row = orders.add(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
             gatherForRestingOrder(row, order, 0, /* discounted= */ true);
@@ -96,7 +98,7 @@ public final class OrderQueue {
             long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
             sendRequest(orders.add(order, state.clock().getLastTimestamp(), expiryNanos), order);
         } else {
-            logExpiry(order);
+            logExpiry(order, findShortageReason(order));
         }
     }
 
@@ -195,6 +197,10 @@ public final class OrderQueue {
             if (waitingOrder.getRemaining() == 0) {
                 orders.remove(row);
                 filledCount++;
+            } else if (matcher.exceedsFillLimit(waitingOrder)) {
+                orders.remove(row);
+                logExpiry(waitingOrder, Reason.QUANTITY_LIMIT);
+                skippedCount++;
             } else {
                 orders.saveProgress(row, waitingOrder);
                 unfillableQuantity = raiseUnfillableQuantity(unfillableQuantity, waitingOrder);
@@ -246,7 +252,7 @@ public final class OrderQueue {
         } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row)
                 || !gatherIfObtainable(row, order, 0, /* discounted= */ true)) {
             orders.remove(row);
-            logExpiry(order);
+            logExpiry(order, findShortageReason(order));
             if (orders.hasRestingOrders(order.getBook())) {
                 state.books().markReplenished(order.getBook());
             }
@@ -297,11 +303,14 @@ public final class OrderQueue {
         parker.refillShare(posting);
     }
 
-    private void logExpiry(Order order) {
-        Reason reason = Reason.HALTED;
-        if (!state.controls().isHalted(order.getInstrumentId())) {
-            reason = gatherer.isFillableVenueWide(order) ? Reason.NO_LOCAL_QUOTA : Reason.SOLD_OUT;
+    private Reason findShortageReason(Order order) {
+        if (state.controls().isHalted(order.getInstrumentId())) {
+            return Reason.HALTED;
         }
+        return gatherer.isFillableVenueWide(order) ? Reason.NO_LOCAL_QUOTA : Reason.SOLD_OUT;
+    }
+
+    private void logExpiry(Order order, Reason reason) {
         log.append(order.beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, reason.value()));
     }
 }

@@ -20,9 +20,7 @@ public final class Controls {
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
     private final SmallTable policyValues;
-
-    /** Valid during one entry, so not part of the state. */
-    private int rulesVersion;
+    private final Scalar rulesVersion;
 
     public Controls(StateStore store) {
         version = store.createScalar();
@@ -31,16 +29,17 @@ public final class Controls {
         disabledAccounts = new IntMap(store);
         disconnectTimeoutsMillis = new IntMap(store);
         policyValues = store.createSmallTable(PARK_IDLE_MILLIS + 1, 1);
+        rulesVersion = store.createTrailingScalar();
         setPolicySettings(PolicySettings.DEFAULT);
     }
 
     public void beginEntry(int entryRulesVersion) {
-        rulesVersion = entryRulesVersion;
+        rulesVersion.set(entryRulesVersion);
     }
 
     /** Returns the version of the rules that the current entry was logged under, and must be applied under. */
     public int getRulesVersion() {
-        return rulesVersion;
+        return rulesVersion.getInt();
     }
 
     public long getVersion() {

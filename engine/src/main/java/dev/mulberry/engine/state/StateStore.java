@@ -17,10 +17,11 @@ public final class StateStore {
     private final List<Table> tables = new ArrayList<>();
     private final List<Scalar> scalars = new ArrayList<>();
     private final List<SmallTable> smallTables = new ArrayList<>();
+    private final List<Scalar> trailingScalars = new ArrayList<>();
     private final List<Object> addedParts = new ArrayList<>();
     private final Map<Table, Table> format1Tables = new HashMap<>();
 
-    /** Carries the scalars and then the cells of the small tables into and out of snapshots. */
+    /** Carries the scalars, the cells of the small tables and the trailing scalars into and out of snapshots. */
     private final Table scalarValues = createTable(1);
 
     public Table createTable(int width) {
@@ -37,6 +38,12 @@ public final class StateStore {
     public Scalar createScalar() {
         scalars.add(new Scalar());
         return scalars.getLast();
+    }
+
+    /** Creates a scalar that needs no new format: a release without it ignores it, and its snapshots give it the value 0. */
+    public Scalar createTrailingScalar() {
+        trailingScalars.add(new Scalar());
+        return trailingScalars.getLast();
     }
 
     /** Creates a component that snapshots of format 1 lack. Restoring one of those leaves it as it was created. */
@@ -69,6 +76,9 @@ public final class StateStore {
                 scalarValues.set(row++, 0, cell);
             }
         }
+        for (Scalar scalar : trailingScalars) {
+            scalarValues.set(row++, 0, scalar.get());
+        }
         return new StateSnapshot(
                 computeLayoutHash(StateSnapshot.FORMAT_VERSION),
                 tables.stream().map(Table::capture).toList());
@@ -90,6 +100,9 @@ public final class StateStore {
             for (int cell = 0; cell < table.getCells().length; cell++) {
                 table.getCells()[cell] = scalarValues.get(row++, 0);
             }
+        }
+        for (Scalar scalar : trailingScalars) {
+            scalar.set(scalarValues.get(row++, 0));
         }
         format1Tables.clear();
         return version;

@@ -1,6 +1,7 @@
 package dev.mulberry.node.runtime;
 
 import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.control.SecretHash;
 import java.util.Map;
@@ -16,6 +17,7 @@ public final class NodeContext {
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
     private volatile int siteIncarnation;
+    private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
     private volatile boolean draining;
@@ -49,6 +51,18 @@ public final class NodeContext {
 
     public void setSiteIncarnation(int siteIncarnation) {
         this.siteIncarnation = siteIncarnation;
+    }
+
+    /** Returns the newest rules version that every node of this site is known to apply. */
+    public int getSiteRulesVersion() {
+        return siteRulesVersion;
+    }
+
+    /** Only the control loop calls it. */
+    public void raiseSiteRulesVersion(int rulesVersion) {
+        if (rulesVersion > siteRulesVersion) {
+            siteRulesVersion = rulesVersion;
+        }
     }
 
     public NodeSettings getSettings() {

@@ -34,11 +34,13 @@ final class EntryProposer {
     private final ArrayDeque<EntryWriter> heldEntries = new ArrayDeque<>();
     private final long maxLoggedBytes;
     private final Replica replica;
+    private final NodeContext node;
     private final ClockGuard clockGuard;
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
     private boolean hasUnproposedRequest;
+    private int proposedRulesVersion;
     private long shardTimeOffsetNanos;
     private long lastProposedShardTimeNanos;
     private long proposedBytes;
@@ -47,6 +49,7 @@ final class EntryProposer {
 
     EntryProposer(Replica replica, NodeContext node, TimeSource timeSource) {
         this.replica = replica;
+        this.node = node;
         this.clockGuard = node.getClockGuard();
         this.timeSource = timeSource;
         this.maxLoggedBytes =
@@ -54,13 +57,14 @@ final class EntryProposer {
         this.originLogVerified = node.getTopology().getSiteCount() == 1;
     }
 
-    /** Forgets the proposals of an earlier leadership, and continues the shard time from {@code shardTimeNanos}. */
-    void reset(long shardTimeNanos) {
+    /** Forgets the proposals of an earlier leadership, and continues from the shard time and the rules version of {@code engine}. */
+    void reset(ShardEngine engine) {
         heldEntries.clear();
         entry.reset();
         unappliedBytes = 0;
         unappliedEntryCount = 0;
-        shardTimeOffsetNanos = shardTimeNanos - timeSource.getMonotonicNanos();
+        proposedRulesVersion = engine.getRulesVersion();
+        shardTimeOffsetNanos = engine.getShardTimeNanos() - timeSource.getMonotonicNanos();
     }
 
     void addCommand(DirectBuffer command, int offset, int length) {
@@ -90,6 +94,7 @@ final class EntryProposer {
 
     /**
      * Proposes the pending commands, or an empty entry if the engine's deadline, given in shard time, has come.
+     * A new rules version is logged at once too, because a later leader may be unable to ask every node for it.
      *
      * @return the monotonic time at which to call again
      */
@@ -104,12 +109,13 @@ final class EntryProposer {
             proposeEntry(entry);
         }
         hasUnproposedRequest = false;
-        boolean deadlineCovered = unappliedEntryCount > 0 && engineDeadlineNanos <= lastProposedShardTimeNanos;
-        if (engineDeadlineNanos == ShardEngine.NO_DEADLINE || deadlineCovered) {
+        long dueNanos = proposedRulesVersion < node.getSiteRulesVersion() ? 0 : engineDeadlineNanos;
+        boolean deadlineCovered = unappliedEntryCount > 0 && dueNanos <= lastProposedShardTimeNanos;
+        if (dueNanos == ShardEngine.NO_DEADLINE || deadlineCovered) {
             return Loop.NO_DEADLINE;
         }
-        if (engineDeadlineNanos > nowNanos + shardTimeOffsetNanos) {
-            return engineDeadlineNanos - shardTimeOffsetNanos;
+        if (dueNanos > nowNanos + shardTimeOffsetNanos) {
+            return dueNanos - shardTimeOffsetNanos;
         }
         if (!originLogVerified || !clockGuard.mayStamp()) {
             return nowNanos + STAMPING_RETRY_NANOS;
@@ -141,6 +147,8 @@ final class EntryProposer {
     private void proposeEntry(EntryWriter writer) {
         lastProposedShardTimeNanos = timeSource.getMonotonicNanos() + shardTimeOffsetNanos;
         writer.writeHeader(clockGuard.readCheckedWallNanos(), lastProposedShardTimeNanos, originLogVerified);
+        proposedRulesVersion = Math.max(proposedRulesVersion, node.getSiteRulesVersion());
+        writer.setRulesVersion(proposedRulesVersion);
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {
             unappliedEntryCount++;
             if (hasUnproposedRequest) {

@@ -109,7 +109,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void onLeadershipChanged(boolean leader) {
-        proposer.reset(engine.getShardTimeNanos());
+        proposer.reset(engine);
         for (ShardService service : services) {
             if (leader) {
                 service.onLeadershipGained();

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.node.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Commands are applied in the order of proposal, so a dependency on another log is satisfied as soon as that log has
  * been <em>proposed</em> far enough. Imports are thus pipelined, and no event enters the command log twice.
  *
- * <p>A command never ends inside a <em>match</em>: the consecutive fills of one order, with the quota moves between them.
- * Otherwise the loss of the origin could leave a fill-or-kill order partly filled.
+ * <p>A <em>match</em> is the consecutive fills of one order, with the quota moves between them. It goes into one command, at
+ * least up to the order's minimum. Otherwise the loss of the origin could leave a fill-or-kill order partly filled.
  */
 final class OriginImporter {
     /** Bounds the time that applying one command takes. */
@@ -24,7 +25,7 @@ final class OriginImporter {
     /** Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. */
     private static final int MAX_UNAPPLIED_EVENTS = 8192;
 
-    /** Only a match of over about 10,000 fills is larger, and is split. */
+    /** A match is split here, beyond the {@link Matcher#MAX_FILLS_TO_MINIMUM} fills that reach its order's minimum. */
     private static final int MAX_MATCH_BYTES = Shard.MAX_COMMAND_BYTES - 2 * EventCodec.MAX_EVENT_BYTES;
 
     private final Shard shard;
@@ -34,7 +35,7 @@ final class OriginImporter {
     private final OriginImporter[] importersByOrigin;
     private final ImportPacer pacer = new ImportPacer();
     private final PendingImport pending;
-    private final Event importedEvent = new Event();
+    private final Event nextEvent = new Event();
 
     private long requiredIndex;
 
@@ -116,7 +117,20 @@ final class OriginImporter {
     private boolean hasMatchEnded(@Nullable ReceivedBatch batch) {
         return batch == null
                 ? pending.getLastIndex() == subscription.getSourceProgress().committedIndex()
-                : EventCodec.readType(batch.getEvents(), batch.getPosition()) == EventType.IMPORTED;
+                : EventCodec.readType(batch.getEvents(), batch.getPosition()) == EventType.IMPORTED
+                        || isFirstFill(batch);
+    }
+
+    /** Returns whether the event at the cursor is an order's first fill, where a match that must reach a minimum starts. */
+    private boolean isFirstFill(ReceivedBatch batch) {
+        return decodeNextEvent(batch, EventType.FILL)
+                && nextEvent.get(EventField.QUANTITY) == nextEvent.get(EventField.FILLED_QUANTITY);
+    }
+
+    /** Decodes the event at the cursor into {@link #nextEvent}, unless it is malformed or not of {@code type}. */
+    private boolean decodeNextEvent(ReceivedBatch batch, EventType type) {
+        return EventCodec.readType(batch.getEvents(), batch.getPosition()) == type
+                && EventCodec.decode(batch.getEvents(), batch.getPosition(), batch.getSizeBytes(), nextEvent);
     }
 
     /** Proposes the admitted events of {@code batch}, except those of an unfinished match. Returns whether there were any. */
@@ -129,7 +143,7 @@ final class OriginImporter {
         int endOffset = startOffset;
         long endIndex = 0;
         while (batch.hasNextEvent()
-                && (isInsideMatch || batch.getNextIndex() <= maxIndex)
+                && (isInsideMatch ? !isFirstFill(batch) : batch.getNextIndex() <= maxIndex)
                 && admitNextEvent(batch, maxTimestamp, newestTimestamp, nowNanos)) {
             isInsideMatch = mayMatchContinue(batch)
                     && pending.getSizeBytes() + batch.getPosition() - startOffset < MAX_MATCH_BYTES;
@@ -173,13 +187,12 @@ final class OriginImporter {
 
     /** A malformed event passes here, because the engine rejects it. */
     private boolean checkDependencies(ReceivedBatch batch) {
-        if (EventCodec.readType(batch.getEvents(), batch.getPosition()) != EventType.IMPORTED
-                || !EventCodec.decode(batch.getEvents(), batch.getPosition(), batch.getSizeBytes(), importedEvent)) {
+        if (!decodeNextEvent(batch, EventType.IMPORTED)) {
             return true;
         }
-        return checkDependency(0, importedEvent.get(EventField.INDEX_A))
-                && checkDependency(1, importedEvent.get(EventField.INDEX_B))
-                && checkDependency(2, importedEvent.get(EventField.INDEX_C));
+        return checkDependency(0, nextEvent.get(EventField.INDEX_A))
+                && checkDependency(1, nextEvent.get(EventField.INDEX_B))
+                && checkDependency(2, nextEvent.get(EventField.INDEX_C));
     }
 
     /** A reachable site is waiting for confirmations, so what its events depend on is exempted from pacing. */

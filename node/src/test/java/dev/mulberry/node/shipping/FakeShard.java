@@ -37,10 +37,12 @@ final class FakeShard extends InMemoryLeader {
     private final EntryWriter entry = new EntryWriter();
     private final List<byte[]> commandLog = new ArrayList<>();
     private final Map<EventType, Integer> ownEventCounts = new EnumMap<>(EventType.class);
+    private final List<Integer> fillCountsAfterImports = new ArrayList<>();
     private final RaftGroup raftGroup;
     private NodeContext node;
     private ShippingService service;
     private boolean isOriginLogVerified;
+    private int fillCount;
     private long proposedBytes;
     private long deadlineNanos;
     private long clockOffsetNanos;
@@ -112,6 +114,10 @@ final class FakeShard extends InMemoryLeader {
         return ownEventCounts.getOrDefault(type, 0);
     }
 
+    List<Integer> getFillCountsAfterImports() {
+        return fillCountsAfterImports;
+    }
+
     long getCounter(String name) {
         return node.getCounters().getCounter(name).sum();
     }
@@ -133,11 +139,13 @@ final class FakeShard extends InMemoryLeader {
         if (origin == site) {
             ownEventCounts.merge(event.getType(), 1, Integer::sum);
         }
+        fillCount += event.getType() == EventType.FILL ? 1 : 0;
         service.onEvent(origin, index, runningHash, event);
     }
 
     @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
+        fillCountsAfterImports.add(fillCount);
         service.onImport(origin, sourceSite, result);
     }
 
@@ -163,6 +171,7 @@ final class FakeShard extends InMemoryLeader {
 
     @Override
     public void propose(DirectBuffer command, int offset, int length) {
+        assertThat(length).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
         entry.appendCommand(command, offset, length);
         proposedBytes += Integer.BYTES + length;
     }
