@@ -4,6 +4,7 @@ import dev.mulberry.audit.record.Incidents.Retirement;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.LocalCluster;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -82,8 +84,15 @@ public final class AuditCommand implements Callable<Integer> {
             names = "--features",
             split = ",",
             paramLabel = "NAME",
-            description = "Also audit these: limits, disconnects, fix, retention.")
+            description = "Also audit these: limits, disconnects, fix, retention, stalls, export, placement.")
     private Set<Feature> features = new HashSet<>();
+
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "DIR",
+            description =
+                    "Start on the release that is unpacked here, and upgrade node by node instead of the node and clock faults.")
+    private @Nullable Path previousRelease;
 
     @Option(names = "--replicas", description = "Replicas per shard, and nodes per site, of the local cluster: 3 or 5.")
     private int replicaCount = 3;
@@ -120,9 +129,11 @@ public final class AuditCommand implements Callable<Integer> {
         if (replacesSite && lostSite == null) {
             throw new CommandLine.ParameterException(new CommandLine(this), "--replace-site needs --lose-site");
         }
-        if (clusterFile != null && features.contains(Feature.RETENTION)) {
+        if (clusterFile != null
+                && !Collections.disjoint(features, Set.of(Feature.RETENTION, Feature.STALLS, Feature.PLACEMENT))) {
             throw new CommandLine.ParameterException(
-                    new CommandLine(this), "--features retention steps all clocks, and cannot be used with --config");
+                    new CommandLine(this),
+                    "--features retention, stalls and placement need a local cluster, and cannot be used with --config");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
         boolean passed =
@@ -143,8 +154,8 @@ public final class AuditCommand implements Callable<Integer> {
     }
 
     private boolean auditLocalCluster(Path directory) throws IOException, InterruptedException, ExecutionException {
-        LOG.info("Starting {} nodes per site in {}", replicaCount, directory);
         LocalClusterOptions options = buildClusterOptions(directory);
+        LOG.info("Starting {} nodes per site in {}", options.nodesPerSite(), directory);
         FaultSchedule schedule = faultsFile == null ? null : FaultSchedule.read(faultsFile, options);
         try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(READY_TIMEOUT);
@@ -157,11 +168,14 @@ public final class AuditCommand implements Callable<Integer> {
                 FaultInjector faults = new FaultInjector(
                         cluster, run.getRecorder().getIncidents().isolations());
                 int phaseCount = lostSite == null ? 1 : replacesSite ? 3 : 2;
-                if (schedule == null) {
-                    faults.injectFaults(
-                            seed, Duration.ofSeconds(durationSeconds).dividedBy(phaseCount));
-                } else {
+                Duration faultDuration = Duration.ofSeconds(durationSeconds).dividedBy(phaseCount);
+                if (schedule != null) {
                     faults.applySchedule(schedule);
+                } else if (features.contains(Feature.PLACEMENT) || previousRelease != null) {
+                    Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
+                    faults.runMaintenance(maintenance, features.contains(Feature.PLACEMENT), seed, faultDuration);
+                } else {
+                    faults.injectFaults(seed, faultDuration);
                 }
                 if (lostSite != null) {
                     loseSite(lostSite.id, run, faults);
@@ -176,7 +190,7 @@ public final class AuditCommand implements Callable<Integer> {
     private LocalClusterOptions buildClusterOptions(Path directory) {
         LocalClusterOptions.Builder options = LocalClusterOptions.builder(directory)
                 .basePort(basePort)
-                .nodesPerSite(replicaCount)
+                .nodesPerSite(replicaCount + (features.contains(Feature.PLACEMENT) ? 1 : 0))
                 .replicaCount(replicaCount);
         if (features.contains(Feature.RETENTION)) {
             // History is archived after a snapshot, and the smallest log makes those frequent.
@@ -207,17 +221,23 @@ public final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException {
+    private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException, InterruptedException {
         Duration duration = Duration.ofSeconds(durationSeconds);
-        run.getRecorder().connectAccounts(accountCount);
+        AccountDefinition trader = run.getRecorder().connectAccounts(accountCount);
         if (features.contains(Feature.FIX)) {
-            run.startFixLoad(fixSite, directory, duration);
+            run.startFixLoad(fixSite, directory, trader, duration);
         }
         if (features.contains(Feature.LIMITS)) {
             run.getRecorder().startLimitedTrader(duration);
         }
         if (features.contains(Feature.DISCONNECTS)) {
             run.getRecorder().startDisconnectCycle(duration);
+        }
+        if (features.contains(Feature.STALLS)) {
+            run.getRecorder().startStalledSessions(duration);
+        }
+        if (features.contains(Feature.EXPORT)) {
+            run.startExports(directory, duration);
         }
         run.startLoad(requestsPerSecond, duration);
     }

@@ -2,11 +2,15 @@ package dev.mulberry.audit;
 
 import dev.mulberry.audit.check.Findings;
 import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.recorder.ExportRecorder;
 import dev.mulberry.audit.recorder.FixRecorder;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
+import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +40,7 @@ final class AuditRun implements AutoCloseable {
     private final Findings findings = new Findings();
     private final ObservationCounts counts = new ObservationCounts();
     private @Nullable FixRecorder fix;
+    private @Nullable ExportRecorder export;
     private Instant loadEnd = Instant.EPOCH;
 
     AuditRun(ClusterConfiguration cluster, long seed, @Nullable RetentionRecorder retention) throws IOException {
@@ -49,9 +54,18 @@ final class AuditRun implements AutoCloseable {
         return recorder;
     }
 
-    void startFixLoad(int site, Path directory, Duration duration) throws IOException {
-        fix = new FixRecorder(cluster, site, directory, seed);
+    void startFixLoad(int site, Path directory, AccountDefinition copiedAccount, Duration duration)
+            throws IOException, InterruptedException {
+        fix = new FixRecorder(cluster, site, directory, copiedAccount, seed);
         fix.startLoad(duration);
+    }
+
+    void startExports(Path directory, Duration duration) {
+        export = new ExportRecorder(cluster, directory, duration);
+    }
+
+    void checkPlacementStep(PlacementStep step) {
+        findings.checkPlacementStep(step);
     }
 
     void moveFixGateway(int site) throws IOException {
@@ -73,11 +87,15 @@ final class AuditRun implements AutoCloseable {
             fix.finishLoad();
         }
         recorder.finishLoad(liveSites);
+        ExportRecord exported = export == null ? null : export.finishSeries(liveSites);
+        if (exported != null) {
+            findings.checkExportFiles(exported);
+        }
         LOG.info("Reading the history of sites {}, and checking the record", liveSites);
         try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {
             List<Callable<Integer>> checks = IntStream.range(0, recorder.getShardCount())
                     .<Callable<Integer>>mapToObj(shard -> () -> {
-                        checkShard(shard, liveSites);
+                        checkShard(shard, liveSites, exported);
                         return shard;
                     })
                     .toList();
@@ -102,7 +120,8 @@ final class AuditRun implements AutoCloseable {
         recorder.close();
     }
 
-    private void checkShard(int shard, List<Integer> liveSites) throws InterruptedException, ExecutionException {
+    private void checkShard(int shard, List<Integer> liveSites, @Nullable ExportRecord exported)
+            throws InterruptedException, ExecutionException {
         ShardRecord shardRecord = recorder.readShardRecord(shard, liveSites);
         counts.addShard(shardRecord);
         findings.checkShard(shardRecord);
@@ -111,6 +130,10 @@ final class AuditRun implements AutoCloseable {
                 counts.addFixSession(session);
                 findings.checkFixSession(session, shardRecord.history());
             }
+            fix.listDropCopyLogs().forEach(session -> findings.checkDropCopy(session, shard, shardRecord.history()));
+        }
+        if (exported != null) {
+            findings.checkExportedRows(exported.rowsByShard().getOrDefault(shard, List.of()), shardRecord.history());
         }
     }
 }

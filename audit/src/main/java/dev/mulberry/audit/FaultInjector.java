@@ -63,9 +63,35 @@ final class FaultInjector {
 
     /** Starts faults for {@code duration}, and returns when the last is reverted and its nodes are ready. */
     void injectFaults(long seed, Duration duration) throws InterruptedException, ExecutionException {
-        long deadlineNanos = System.nanoTime() + duration.toNanos();
         List<FaultStep> steps = new ArrayList<>(List.of(this::injectLinkFault, this::injectClockFault));
         IntStream.range(0, Protocol.MAX_SITE_COUNT).forEach(site -> steps.add(random -> injectNodeFault(site, random)));
+        repeatSteps(steps, seed, duration);
+    }
+
+    /**
+     * Cuts links while each site restarts its nodes in turn, or replaces every second one if {@code replacesNodes}. A
+     * site finishes the pass over its nodes that it has started within {@code duration}.
+     */
+    void runMaintenance(Maintenance maintenance, boolean replacesNodes, long seed, Duration duration)
+            throws InterruptedException, ExecutionException {
+        List<FaultStep> steps = new ArrayList<>(List.of(this::injectLinkFault));
+        IntStream.range(0, Protocol.MAX_SITE_COUNT)
+                .mapToObj(this::listNodes)
+                .forEach(nodes -> steps.add(_ -> {
+                    for (int index = 0; index < nodes.size(); index++) {
+                        if (replacesNodes && index % 2 == 0) {
+                            maintenance.replaceNode(nodes.get(index));
+                        } else {
+                            maintenance.restartNode(nodes.get(index));
+                        }
+                    }
+                }));
+        repeatSteps(steps, seed, duration);
+    }
+
+    private static void repeatSteps(List<FaultStep> steps, long seed, Duration duration)
+            throws InterruptedException, ExecutionException {
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
         SplittableRandom seeds = new SplittableRandom(seed);
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Future<?>> sequences = new ArrayList<>();

@@ -5,5 +5,8 @@ enum Feature {
     LIMITS,
     DISCONNECTS,
     FIX,
-    RETENTION
+    RETENTION,
+    STALLS,
+    EXPORT,
+    PLACEMENT
 }

@@ -33,13 +33,15 @@ final class CancelLatencies {
     private final Histogram delaysMillis = new Histogram(SIGNIFICANT_DIGITS);
     private final Map<SendSecond, Maxima> delayedCancels =
             new TreeMap<>(Comparator.comparingInt(SendSecond::site).thenComparingLong(SendSecond::epochSecond));
+    private final Map<Integer, Long> maxDelayMillisByAccount = new TreeMap<>();
 
-    synchronized void addCancel(int site, long sendWallNanos, long latencyNanos, long delayNanos) {
+    synchronized void addCancel(int site, int accountId, long sendWallNanos, long latencyNanos, long delayNanos) {
         long latencyMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, latencyNanos));
         long delayMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, delayNanos));
         latenciesMillis.recordValue(latencyMillis);
         delaysMillis.recordValue(delayMillis);
         if (delayMillis >= MIN_LISTED_DELAY_MILLIS) {
+            maxDelayMillisByAccount.merge(accountId, delayMillis, Math::max);
             delayedCancels.merge(
                     new SendSecond(TimeUnit.NANOSECONDS.toSeconds(sendWallNanos), site),
                     new Maxima(1, latencyMillis, delayMillis),
@@ -58,6 +60,7 @@ final class CancelLatencies {
                                 MIN_LISTED_DELAY_MILLIS,
                                 maxima.delayMillis(),
                                 maxima.latencyMillis())));
+        text.append("Longest of those delays in ms, by account id: %s%n".formatted(maxDelayMillisByAccount));
         return text + formatPercentiles("latency", latenciesMillis) + formatPercentiles("delay", delaysMillis);
     }
 

@@ -1,10 +1,13 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.protocol.Protocol;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,9 @@ public final class Findings {
         new HistoryCheck(shard, this).checkHistory(tracesById);
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
+        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+            new PriorityCheck(site, this).checkFills(shard.history());
+        }
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -50,6 +56,23 @@ public final class Findings {
     /** Checks a FIX session against the final {@code history} of the shard in which it traded. */
     public void checkFixSession(FixLog session, List<HistoryEvent> history) {
         new FixCheck(session, this).checkSession(history);
+    }
+
+    /** Checks the fills that a drop copy received from {@code shard} against that shard's final {@code history}. */
+    public void checkDropCopy(FixLog session, int shard, List<HistoryEvent> history) {
+        new FixCheck(session, this).checkDropCopy(shard, history);
+    }
+
+    public void checkExportedRows(List<ExportRecord.Row> rows, List<HistoryEvent> history) {
+        new OperatorCheck(this).checkExportedRows(rows, history);
+    }
+
+    public void checkExportFiles(ExportRecord export) {
+        new OperatorCheck(this).checkExportFiles(export);
+    }
+
+    public void checkPlacementStep(PlacementStep step) {
+        new OperatorCheck(this).checkPlacementStep(step);
     }
 
     public void checkArchiveReads(List<ArchiveRead> reads) {

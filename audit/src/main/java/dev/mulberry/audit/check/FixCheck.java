@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,12 +44,7 @@ final class FixCheck {
     }
 
     void checkSession(List<HistoryEvent> history) {
-        checkFills(history.stream()
-                .filter(event -> event.isFill()
-                        && (event.accountId() == session.accountId()
-                                || event.postingAccountId() == session.accountId()))
-                .map(event -> new Trade(event.eventId().toString(), event.price(), event.quantity()))
-                .collect(Collectors.toCollection(HashSet::new)));
+        checkFills(history, _ -> true, Rule.FIX_FILLS_MATCH_HISTORY, Rule.FIX_FILL_IS_CONFIRMED);
         groupByTag(streamAnswers(MsgType.FIELD, MsgType.EXECUTION_REPORT), OrderID.FIELD)
                 .forEach((orderId, reports) -> {
                     if (!orderId.equals("NONE")) {
@@ -61,12 +57,27 @@ final class FixCheck {
         }
     }
 
-    private void checkFills(Set<Trade> unreportedTrades) {
+    void checkDropCopy(int shard, List<HistoryEvent> history) {
+        checkFills(
+                history,
+                fill -> fill.getText(SecondaryExecID.FIELD).contains("-" + shard + "-"),
+                Rule.DROP_COPY_MATCHES_HISTORY,
+                Rule.DROP_COPY_MATCHES_HISTORY);
+    }
+
+    private void checkFills(
+            List<HistoryEvent> history, Predicate<Fields> fillFilter, Rule historyRule, Rule confirmationRule) {
+        Set<Trade> unreportedTrades = history.stream()
+                .filter(event -> event.isFill()
+                        && (event.accountId() == session.accountId()
+                                || event.postingAccountId() == session.accountId()))
+                .map(event -> new Trade(event.eventId().toString(), event.price(), event.quantity()))
+                .collect(Collectors.toCollection(HashSet::new));
         Map<String, List<Fields>> bustsByExecId =
                 groupByTag(streamAnswers(ExecType.FIELD, ExecType.TRADE_CANCEL), ExecRefID.FIELD);
         Map<String, List<Fields>> confirmationsByExecId =
                 groupByTag(streamAnswers(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT), ExecID.FIELD);
-        streamAnswers(ExecType.FIELD, ExecType.TRADE).forEach(fill -> {
+        streamAnswers(ExecType.FIELD, ExecType.TRADE).filter(fillFilter).forEach(fill -> {
             List<Fields> busts = bustsByExecId.getOrDefault(fill.getText(ExecID.FIELD), List.of());
             List<Fields> confirmations = confirmationsByExecId.getOrDefault(fill.getText(ExecID.FIELD), List.of());
             Trade trade = new Trade(
@@ -74,12 +85,11 @@ final class FixCheck {
                     Prices.parse(fill.getText(LastPx.FIELD)),
                     fill.getNumber(LastQty.FIELD));
             Supplier<String> evidence = () -> fill + " has busts " + busts + " and confirmations " + confirmations;
-            findings.verifyRule(
-                    Rule.FIX_FILLS_MATCH_HISTORY, unreportedTrades.remove(trade) == busts.isEmpty(), evidence);
-            findings.verifyRule(Rule.FIX_FILL_IS_CONFIRMED, busts.size() + confirmations.size() == 1, evidence);
+            findings.verifyRule(historyRule, unreportedTrades.remove(trade) == busts.isEmpty(), evidence);
+            findings.verifyRule(confirmationRule, busts.size() + confirmations.size() == 1, evidence);
         });
         findings.verifyRule(
-                Rule.FIX_FILLS_MATCH_HISTORY,
+                historyRule,
                 unreportedTrades.isEmpty(),
                 () -> "account " + session.accountId() + " missed " + unreportedTrades);
     }

@@ -185,7 +185,12 @@ final class RequestCheck {
             Map.Entry<Long, Long> laterRequest =
                     answerTimesBySite.get(sent.site()).higherEntry(TimeUnit.NANOSECONDS.toSeconds(sent.wallNanos()));
             long delayNanos = laterRequest == null ? 0 : answerNanos - laterRequest.getValue();
-            cancelLatencies.addCancel(sent.site(), sent.wallNanos(), answerNanos - sent.wallNanos(), delayNanos);
+            cancelLatencies.addCancel(
+                    sent.site(),
+                    answers.getFirst().report().accountId(),
+                    sent.wallNanos(),
+                    answerNanos - sent.wallNanos(),
+                    delayNanos);
             findings.verifyRule(Rule.CANCEL_IS_LOCAL, delayNanos <= MAX_CANCEL_DELAY_NANOS, trace::toString);
         }
     }

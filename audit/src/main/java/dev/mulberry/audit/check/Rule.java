@@ -65,6 +65,11 @@ public enum Rule {
     /** No hybrid timestamp is further ahead than the clock bound. */
     TIMESTAMP_WITHIN_BOUND(5),
 
+    /** A fill takes the best price, and then the oldest posting, among those that have a share at its site. */
+    FILL_FOLLOWS_PRIORITY("matching"),
+    /** A fill is at the price that its site had last applied to the posting. */
+    FILL_IS_AT_POSTED_PRICE("matching"),
+
     /** No order above an account's maximum quantity runs, nor more through one node than its rate and burst allow. */
     LIMIT_IS_ENFORCED("limits"),
     /** No request is refused for a limit that its account does not have, or has not reached. */
@@ -83,6 +88,18 @@ public enum Rule {
     FIX_ORDER_IS_CONSISTENT("fix"),
     /** A ClOrdID names one order and has one outcome, and the final mass cancel leaves no order open. */
     FIX_REQUEST_HAS_ONE_OUTCOME("fix"),
+    /** A drop copy receives each fill of its account once, from any site, and then one confirmation or bust. */
+    DROP_COPY_MATCHES_HISTORY("fix"),
+
+    /** A series of exports holds the final history, row by row. */
+    EXPORT_MATCHES_HISTORY("export"),
+    /** Another site writes the same bytes for the same ranges. */
+    EXPORTS_ARE_IDENTICAL("export"),
+    /** After the faults, the series can be continued and repeated, and {@code mulberry audit} accepts it. */
+    EXPORT_PASSES_AUDIT("export"),
+
+    /** A placement command succeeds. A drained or removed node then leads nothing, and any other leads again. */
+    PLACEMENT_REACHES_GOAL("placement"),
 
     /** Some site refuses a read of events that are older than the retention period. */
     OLD_HISTORY_IS_ARCHIVED("retention"),

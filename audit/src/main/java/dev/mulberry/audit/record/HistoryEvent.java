@@ -25,12 +25,14 @@ public record HistoryEvent(
         long postingRequestId,
         long price,
         long quantity,
+        BookFields book,
         long hash) {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-    private static final ObjectReader FIELDS_READER = new ObjectMapper()
+    private static final ObjectMapper JSON = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .readerFor(Fields.class);
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    private static final ObjectReader FIELDS_READER = JSON.readerFor(Fields.class);
+    private static final ObjectReader BOOK_FIELDS_READER = JSON.readerFor(BookFields.class);
 
     private record Fields(
             long wallNanos,
@@ -55,6 +57,7 @@ public record HistoryEvent(
                     fields.postingRequestId(),
                     fields.price(),
                     fields.quantity(),
+                    BOOK_FIELDS_READER.readValue(event.fieldsJson()),
                     computeHash(event));
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException("fieldsJson is invalid in " + event, e);

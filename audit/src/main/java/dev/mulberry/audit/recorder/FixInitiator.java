@@ -43,14 +43,16 @@ final class FixInitiator extends ApplicationAdapter {
     private static final Duration RECONNECT_INTERVAL = Duration.ofSeconds(1);
     private static final Pattern MESSAGE = Pattern.compile("(?s).*?\\x0110=\\d{3}\\x01");
 
+    private final int accountId;
     private final String secret;
     private final Session session;
     private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
     private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
 
-    FixInitiator(AccountDefinition account) {
+    FixInitiator(AccountDefinition account, int accountId, String senderSubId) {
+        this.accountId = accountId;
         secret = account.secret();
-        SessionID id = new SessionID("FIX.4.4", account.name(), "MULBERRY");
+        SessionID id = new SessionID("FIX.4.4", account.name(), senderSubId, "MULBERRY", SessionID.NOT_SET);
         SessionSettings settings = new SessionSettings();
         settings.setString(id, SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.INITIATOR_CONNECTION_TYPE);
         settings.setBool(id, Session.SETTING_NON_STOP_SESSION, true);
@@ -100,7 +102,7 @@ final class FixInitiator extends ApplicationAdapter {
         return answers.size();
     }
 
-    FixLog getLog(int accountId) {
+    FixLog getLog() {
         return new FixLog(accountId, List.copyOf(requests), List.copyOf(answers));
     }
 

@@ -2,7 +2,6 @@ package dev.mulberry.audit.recorder;
 
 import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.client.MulberryClient;
-import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -17,39 +16,43 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quickfix.SessionID;
 
 /** Records a dealer and a trader who trade through a FIX gateway, which is killed and restarted at random. */
 public final class FixRecorder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixRecorder.class);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
 
-    private record Party(int accountId, FixInitiator initiator, FixRequestGenerator generator) {}
+    private record Party(FixInitiator initiator, FixRequestGenerator generator) {}
 
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Party> parties = new ArrayList<>();
+    private final List<FixInitiator> dropCopies = new ArrayList<>();
     private final List<Future<?>> loadTasks = new ArrayList<>();
     private final FixGatewayProcess gateway;
     private final IsolatedMarket market;
     private final SplittableRandom random;
     private volatile int site;
 
-    /** Starts a gateway for {@code site}, with its files in {@code directory}. */
-    public FixRecorder(ClusterConfiguration cluster, int site, Path directory, long seed) throws IOException {
+    /** Starts a gateway for {@code site}, with its files in {@code directory}. The dealer and {@code copiedAccount} get drop copies. */
+    public FixRecorder(
+            ClusterConfiguration cluster, int site, Path directory, AccountDefinition copiedAccount, long seed)
+            throws IOException {
         this.site = site;
         random = new SplittableRandom(seed);
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
             market = IsolatedMarket.create(Recorder.connectOperator(client, cluster, site), "fix-");
             for (AccountDefinition account : List.of(market.dealer(), market.trader())) {
-                Session session = client.connect(
-                                cluster.getClientAddresses(site), IsolatedMarket.createOptions(account))
-                        .join();
                 parties.add(new Party(
-                        session.getLogon().accountId(),
-                        new FixInitiator(account),
+                        new FixInitiator(account, queryAccountId(client, cluster, account), SessionID.NOT_SET),
                         new FixRequestGenerator(
                                 account.role(), market.instrument().symbol(), random.split())));
+            }
+            for (AccountDefinition account : List.of(market.dealer(), copiedAccount)) {
+                dropCopies.add(new FixInitiator(account, queryAccountId(client, cluster, account), "DROPCOPY"));
             }
         }
         gateway = new FixGatewayProcess(cluster, directory);
@@ -57,13 +60,18 @@ public final class FixRecorder implements AutoCloseable {
     }
 
     /** Starts the load and the gateway's restarts, which end by themselves after {@code duration}. */
-    public void startLoad(Duration duration) {
+    public void startLoad(Duration duration) throws InterruptedException {
+        for (FixInitiator initiator : streamInitiators().toList()) {
+            var _ = executor.submit(() -> {
+                initiator.runConnections(gateway);
+                return initiator;
+            });
+        }
+        // A drop copy starts at its first logon.
+        Recorder.waitUntil(
+                "FIX sessions are logged on", () -> streamInitiators().allMatch(FixInitiator::isLoggedOn));
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         for (Party party : parties) {
-            var _ = executor.submit(() -> {
-                party.initiator().runConnections(gateway);
-                return party;
-            });
             loadTasks.add(executor.submit(() -> {
                 while (System.nanoTime() - deadlineNanos < 0) {
                     party.initiator().sendRequest(party.generator().drawRequest());
@@ -92,27 +100,40 @@ public final class FixRecorder implements AutoCloseable {
         parties.forEach(party -> party.initiator().sendRequest(party.generator().createMassCancel()));
         AtomicInteger previousCount = new AtomicInteger();
         Recorder.waitUntil("FIX sessions are idle", () -> {
-            int answerCount = parties.stream()
-                    .mapToInt(party -> party.initiator().countAnswers())
-                    .sum();
+            int answerCount =
+                    streamInitiators().mapToInt(FixInitiator::countAnswers).sum();
             return previousCount.getAndSet(answerCount) == answerCount
-                    && parties.stream().allMatch(party -> party.initiator().isLoggedOn());
+                    && streamInitiators().allMatch(FixInitiator::isLoggedOn);
         });
     }
 
     /** Returns the sessions that traded in {@code shard}. Thread-safe. */
     public List<FixLog> listLogs(int shard) {
         return shard == market.instrument().shard()
-                ? parties.stream()
-                        .map(party -> party.initiator().getLog(party.accountId()))
-                        .toList()
+                ? parties.stream().map(party -> party.initiator().getLog()).toList()
                 : List.of();
+    }
+
+    /** Returns the drop copies, which cover all shards. Thread-safe. */
+    public List<FixLog> listDropCopyLogs() {
+        return dropCopies.stream().map(FixInitiator::getLog).toList();
     }
 
     @Override
     public void close() {
         executor.shutdownNow();
         gateway.close();
+    }
+
+    private int queryAccountId(MulberryClient client, ClusterConfiguration cluster, AccountDefinition account) {
+        return client.connect(cluster.getClientAddresses(site), IsolatedMarket.createOptions(account))
+                .join()
+                .getLogon()
+                .accountId();
+    }
+
+    private Stream<FixInitiator> streamInitiators() {
+        return Stream.concat(parties.stream().map(Party::initiator), dropCopies.stream());
     }
 
     private void restartGatewayUntil(long deadlineNanos) throws InterruptedException, IOException {

@@ -58,6 +58,7 @@ public final class Recorder implements AutoCloseable {
 
     private static final long LIMITED_QUANTITY = 17;
     private static final long LIMITED_REQUESTS_PER_SECOND = 50;
+    private static final long STALLED_REQUESTS_PER_SECOND = 100;
 
     private static final Duration IDLE_PERIOD = Duration.ofSeconds(4);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
@@ -72,7 +73,7 @@ public final class Recorder implements AutoCloseable {
     private final List<RecordingSession> traders = new ArrayList<>();
     private final List<RecordingSession> routedTraders = new ArrayList<>();
     private final List<RecordingSession> dealers = new ArrayList<>();
-    private final List<RecordingSession> limitedTraders = new ArrayList<>();
+    private final List<RecordingSession> featureSessions = new ArrayList<>();
     private final List<SessionOptions> dealerOptions = new ArrayList<>();
     private final Map<Integer, List<Future<HistoryRead>>> earlyReadsByShard = new HashMap<>();
     private final Incidents incidents = new Incidents();
@@ -116,8 +117,8 @@ public final class Recorder implements AutoCloseable {
         return getOperatorSession(0).getLogon().shardCount();
     }
 
-    /** Creates the instruments and accounts, and connects each trader to one site and each dealer to two. */
-    public void connectAccounts(int accountCount) {
+    /** Creates the instruments and accounts, connects each trader to one site and each dealer to two, and returns a trader. */
+    public AccountDefinition connectAccounts(int accountCount) {
         List<Instrument> instruments = createInstruments();
         List<AccountDefinition> accounts = IntStream.range(0, accountCount)
                 .mapToObj(index -> new AccountDefinition(
@@ -145,6 +146,7 @@ public final class Recorder implements AutoCloseable {
             }
         }
         logons.forEach(CompletableFuture::join);
+        return accounts.get(1);
     }
 
     /** Starts the load, which ends by itself after {@code duration}. */
@@ -183,12 +185,43 @@ public final class Recorder implements AutoCloseable {
                 .toList();
         RequestGenerator generator = new RequestGenerator(AccountRole.TRADER, instruments, random.split());
         RecordingSession trader =
-                addSession(limitedTraders, SessionOptions.of(account.name(), account.secret()), null, generator);
+                addSession(featureSessions, SessionOptions.of(account.name(), account.secret()), null, generator);
         trader.connectToSite(0).join();
         incidents
                 .limits()
                 .add(new Incidents.Limit(trader.getAccountId(), LIMITED_QUANTITY, LIMITED_REQUESTS_PER_SECOND));
         trader.startLoad(4.0 * LIMITED_REQUESTS_PER_SECOND, duration);
+    }
+
+    /** Adds a dealer and a trader whose connections stall. Each has a second session, so that reports keep arriving. */
+    public void startStalledSessions(Duration duration) {
+        for (AccountRole role : List.of(AccountRole.DEALER, AccountRole.TRADER)) {
+            AccountDefinition account =
+                    new AccountDefinition(namePrefix + "stalled-" + role.value(), role, Secrets.generateSecret());
+            new Administration(getOperatorSession(0))
+                    .loadAccounts(List.of(account))
+                    .join();
+            SessionOptions options = IsolatedMarket.createOptions(account);
+            RequestGenerator generator = new RequestGenerator(role, listInstruments(0), random.split());
+            StallingProxy proxy = new StallingProxy(executor);
+            RecordingSession stalled = new RecordingSession(
+                    tradingClients.getFirst(),
+                    site -> proxy.getProxyAddresses(cluster.getClientAddresses(site)),
+                    options,
+                    null,
+                    generator,
+                    random.split());
+            featureSessions.add(stalled);
+            for (RecordingSession session : List.of(stalled, addSession(featureSessions, options, null, generator))) {
+                session.connectToSite(0).join();
+                session.startLoad(STALLED_REQUESTS_PER_SECOND, duration);
+            }
+            SplittableRandom stallRandom = random.split();
+            var _ = executor.submit(() -> {
+                proxy.injectStalls(duration, stallRandom);
+                return proxy;
+            });
+        }
     }
 
     public void startDisconnectCycle(Duration duration) {
@@ -267,7 +300,8 @@ public final class Recorder implements AutoCloseable {
             @Nullable LeaderRoute route,
             RequestGenerator generator) {
         MulberryClient client = tradingClients.get(sessions.size() % CLIENT_THREAD_COUNT);
-        sessions.add(new RecordingSession(client, cluster, options, route, generator, random.split()));
+        sessions.add(
+                new RecordingSession(client, cluster::getClientAddresses, options, route, generator, random.split()));
         return sessions.getLast();
     }
 
@@ -319,6 +353,6 @@ public final class Recorder implements AutoCloseable {
     }
 
     private Stream<RecordingSession> streamSessions() {
-        return Stream.of(traders, routedTraders, limitedTraders, dealers).flatMap(List::stream);
+        return Stream.of(traders, routedTraders, featureSessions, dealers).flatMap(List::stream);
     }
 }

@@ -34,7 +34,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
-import dev.mulberry.server.config.ClusterConfiguration;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ final class RecordingSession implements SessionListener {
     private record RecentRequest(int site, Request request) {}
 
     private final MulberryClient client;
-    private final ClusterConfiguration cluster;
+    private final IntFunction<List<InetSocketAddress>> addressesBySite;
     private final SessionOptions options;
     private final @Nullable LeaderRoute route;
     private final RequestGenerator generator;
@@ -95,13 +96,13 @@ final class RecordingSession implements SessionListener {
 
     RecordingSession(
             MulberryClient client,
-            ClusterConfiguration cluster,
+            IntFunction<List<InetSocketAddress>> addressesBySite,
             SessionOptions options,
             @Nullable LeaderRoute route,
             RequestGenerator generator,
             RandomGenerator random) {
         this.client = client;
-        this.cluster = cluster;
+        this.addressesBySite = addressesBySite;
         this.options = route == null ? options : options.withLeaderRoute(route);
         this.route = route;
         this.generator = generator;
@@ -110,7 +111,7 @@ final class RecordingSession implements SessionListener {
 
     CompletableFuture<Void> connectToSite(int firstSite) {
         site = firstSite;
-        return client.connect(cluster.getClientAddresses(site), options, this).thenAccept(opened -> session = opened);
+        return client.connect(addressesBySite.apply(site), options, this).thenAccept(opened -> session = opened);
     }
 
     /** Sends requests at a fixed rate for {@code duration}, whether or not they are answered. */
@@ -261,7 +262,7 @@ final class RecordingSession implements SessionListener {
         selectOtherSite();
         // The library repeats these at the new site.
         unansweredCancelsById.values().forEach(this::recordRequest);
-        getSession().moveToSite(cluster.getClientAddresses(site), policy);
+        getSession().moveToSite(addressesBySite.apply(site), policy);
     }
 
     private void selectOtherSite() {
@@ -271,7 +272,7 @@ final class RecordingSession implements SessionListener {
     private void resumeSession(ResumeToken token) {
         SessionOptions resumeOptions =
                 options.withResumeToken(token).withConnectTimeout(Duration.ofSeconds(MAX_DISCONNECTED_SECONDS));
-        client.connect(cluster.getClientAddresses(site), resumeOptions, this)
+        client.connect(addressesBySite.apply(site), resumeOptions, this)
                 .thenAcceptAsync(
                         opened -> {
                             session = opened;

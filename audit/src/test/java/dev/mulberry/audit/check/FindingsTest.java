@@ -3,6 +3,8 @@ package dev.mulberry.audit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.CommandResult;
+import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Halt;
@@ -16,6 +18,7 @@ import dev.mulberry.audit.record.Observation.ReadStarted;
 import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.Observation.Restarted;
 import dev.mulberry.audit.record.Observation.StatusRead;
+import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord.HistoryRead;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.Cancel;
@@ -33,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +197,15 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.ARCHIVING_LEAVES_NO_GAP);
     }
 
+    @Test
+    void acceptsPassingOverOnlyPostingWithWorsePrice() {
+        fillSecondPostingFirst(RecordBuilder.PRICE + 1);
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        fillSecondPostingFirst(RecordBuilder.PRICE - 1);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
@@ -254,9 +267,33 @@ class FindingsTest {
             case FIX_FILL_IS_CONFIRMED -> () -> builder.fix.replaceText("35=AE|17=x", "35=AE|17=y");
             case FIX_ORDER_IS_CONSISTENT -> () -> builder.fix.replaceText("14=4|151=0", "14=5|151=0");
             case FIX_REQUEST_HAS_ONE_OUTCOME -> () -> builder.fix.answers.add("35=9|11=2");
+            case DROP_COPY_MATCHES_HISTORY -> builder.fix.copies::removeFirst;
+            case FILL_FOLLOWS_PRIORITY -> () -> fillSecondPostingFirst(RecordBuilder.PRICE);
+            case FILL_IS_AT_POSTED_PRICE ->
+                () -> {
+                    builder.postedPrice--;
+                    fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+                };
+            case EXPORT_MATCHES_HISTORY -> () -> builder.exportCorruption = rows -> rows.subList(0, rows.size() - 1);
+            case EXPORTS_ARE_IDENTICAL ->
+                () -> builder.export = new ExportRecord(Map.of(), List.of(), List.of("a.csv"));
+            case EXPORT_PASSES_AUDIT ->
+                () -> builder.export =
+                        new ExportRecord(Map.of(), List.of(new CommandResult(List.of("audit"), 1, "")), List.of());
+            case PLACEMENT_REACHES_GOAL ->
+                () -> builder.placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, RecordBuilder.SUCCESS, 1);
             case OLD_HISTORY_IS_ARCHIVED -> builder.archiveReads::clear;
             case ARCHIVING_LEAVES_NO_GAP -> () -> addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_CURSOR, 1, 3);
         };
+    }
+
+    private void fillSecondPostingFirst(long firstPrice) {
+        builder.shareOfSiteA = 5;
+        builder.postedPrice = firstPrice;
+        Post first = builder.addPosting(SITE_A, 5);
+        builder.postedPrice = RecordBuilder.PRICE;
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, first), ReportType.CANCELLED, 0);
     }
 
     private void limitTrader(long maxQuantity, long maxRequestsPerSecond) {

@@ -15,13 +15,27 @@ final class FixRecordBuilder {
     private static final List<String> REQUESTS =
             List.of("35=D|11=1|54=1|38=10|44=100", "35=G|11=2|54=1|38=8|44=99", "35=F|11=3");
 
-    final List<HistoryEvent> history = new ArrayList<>(
-            List.of(new HistoryEvent(new EventId(0, 0, 7), 1, 1, "FILL", 1, 1, 2, 2, Prices.parse("100"), 4, 0)));
+    final List<HistoryEvent> history = new ArrayList<>(List.of(new HistoryEvent(
+            new EventId(0, 0, 7),
+            1,
+            1,
+            "FILL",
+            1,
+            1,
+            2,
+            2,
+            Prices.parse("100"),
+            4,
+            RecordBuilder.createBookFields(0, 0),
+            0)));
     final List<String> answers = new ArrayList<>(List.of(
             "35=8|150=F|11=1|37=1|38=10|14=4|151=6|17=x|527=a0-0-7|31=100|32=4",
             "35=AE|17=x",
             "35=8|150=5|11=2|37=1|38=8|14=4|151=4",
             "35=8|150=4|11=3|37=1|38=8|14=4|151=0"));
+    final List<String> copies = new ArrayList<>(
+            List.of("35=8|150=F|17=x|527=a0-0-7|31=100|32=4", "35=AE|17=x", "35=8|150=F|17=y|527=a0-1-7"));
+    private final List<HistoryEvent> copiedHistory = List.copyOf(history);
 
     void replaceText(String text, String replacement) {
         answers.replaceAll(answer -> answer.replace(text, replacement));
@@ -34,6 +48,7 @@ final class FixRecordBuilder {
 
     void checkRecord(Findings findings) {
         findings.checkFixSession(new FixLog(1, parseMessages(REQUESTS), parseMessages(answers)), history);
+        findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies)), 0, copiedHistory);
     }
 
     private static List<Fields> parseMessages(List<String> messages) {

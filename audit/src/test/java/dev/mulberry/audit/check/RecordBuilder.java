@@ -1,6 +1,10 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.BookFields;
+import dev.mulberry.audit.record.CommandResult;
+import dev.mulberry.audit.record.ExportRecord;
+import dev.mulberry.audit.record.ExportRecord.Row;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
@@ -9,6 +13,7 @@ import dev.mulberry.audit.record.Observation.HistoryLost;
 import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.Observation.Rejected;
 import dev.mulberry.audit.record.Observation.Sent;
+import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.HistoryRead;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
@@ -26,12 +31,15 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** Writes the record of a dealer and a trader. The history follows the reports, and tests may then corrupt either. */
 final class RecordBuilder {
     static final Instrument BOND = new Instrument(0, "BOND", 0);
     static final long PRICE = 100;
+    static final CommandResult SUCCESS = new CommandResult(List.of(), 0, "");
     static final List<EventId> OLD_EVENTS = List.of(new EventId(1, 0, 1), new EventId(1, 0, 2), new EventId(1, 0, 3));
 
     final SessionLog dealer = new SessionLog(1, true, new ArrayList<>());
@@ -48,6 +56,11 @@ final class RecordBuilder {
     long nowNanos = TimeUnit.HOURS.toNanos(1);
     long wallOffsetNanos;
     long timestampOffsetNanos;
+    long shareOfSiteA;
+    long postedPrice = PRICE;
+    UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
+    ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of());
+    PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
     private final long[] lastPositions = new long[Protocol.MAX_SITE_COUNT];
     private long lastRequestId;
@@ -57,6 +70,10 @@ final class RecordBuilder {
         findings.checkShard(new ShardRecord(sessions, history, historyReads, cutOffs, incidents));
         fix.checkRecord(findings);
         findings.checkArchiveReads(archiveReads);
+        findings.checkExportedRows(
+                exportCorruption.apply(history.stream().map(Row::of).toList()), history);
+        findings.checkExportFiles(export);
+        findings.checkPlacementStep(placementStep);
         return findings.getViolatedRules();
     }
 
@@ -190,7 +207,7 @@ final class RecordBuilder {
                 requestId,
                 targetId,
                 Side.SELL,
-                PRICE,
+                postedPrice,
                 quantity,
                 filledQuantity,
                 Protocol.UNKNOWN_QUANTITY,
@@ -221,6 +238,11 @@ final class RecordBuilder {
                 report.counterpartyRequestId(),
                 report.price(),
                 report.quantity(),
+                createBookFields(report.targetRequestId(), report.type() == ReportType.POSTED ? shareOfSiteA : 0),
                 history.size()));
+    }
+
+    static BookFields createBookFields(long targetRequestId, long quantityA) {
+        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, null);
     }
 }

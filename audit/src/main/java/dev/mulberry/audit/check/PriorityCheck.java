@@ -1,0 +1,186 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.BookFields;
+import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Side;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Rebuilds the books of one site from the history, in the order in which that site applied the events, and checks that
+ * each of its fills took the first posting that it could.
+ *
+ * <p>Shares are lower bounds. A park counts at once and a release never, because the history does not show when either
+ * is chosen. A posting with a minimum, or whose reduction needed other sites, may always be passed over.
+ */
+final class PriorityCheck {
+    private static final Comparator<Posting> PRIORITY = Comparator.<Posting>comparingLong(
+                    posting -> posting.book.side() == Side.SELL ? posting.price : -posting.price)
+            .thenComparingLong(posting -> posting.priorityTimestamp);
+
+    private record Book(int instrumentId, Side side) {}
+
+    private static final class Posting {
+        final Book book;
+        final long requestId;
+        long price;
+        long quantity;
+        long priorityTimestamp;
+        long minShare;
+        boolean exempt;
+        boolean suspended;
+
+        Posting(Book book, long requestId) {
+            this.book = book;
+            this.requestId = requestId;
+        }
+
+        void addShare(long change) {
+            minShare = Math.max(0, minShare + change);
+        }
+
+        void setTerms(HistoryEvent event) {
+            if (event.price() != price || event.quantity() > quantity) {
+                priorityTimestamp = event.timestamp();
+            }
+            price = event.price();
+            quantity = event.quantity();
+        }
+
+        @Override
+        public String toString() {
+            return "posting %d (price=%d, priorityTimestamp=%d, minShare=%d)"
+                    .formatted(requestId, price, priorityTimestamp, minShare);
+        }
+    }
+
+    private final int site;
+    private final Findings findings;
+    private final Map<Long, Posting> postingsById = new HashMap<>();
+    private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
+    private final List<Queue<HistoryEvent>> unimportedEventsByOrigin = Stream.<Queue<HistoryEvent>>generate(
+                    ArrayDeque::new)
+            .limit(Protocol.MAX_SITE_COUNT)
+            .toList();
+
+    PriorityCheck(int site, Findings findings) {
+        this.site = site;
+        this.findings = findings;
+    }
+
+    void checkFills(List<HistoryEvent> history) {
+        int incarnation = -1;
+        for (HistoryEvent event : history) {
+            if (event.eventId().origin() != site) {
+                unimportedEventsByOrigin.get(event.eventId().origin()).add(event);
+                continue;
+            }
+            if (event.type().equals("IMPORTED")) {
+                importEvents(event.book());
+            }
+            int eventIncarnation = LogPosition.getIncarnation(event.eventId().position());
+            if (incarnation >= 0 && eventIncarnation != incarnation) {
+                // A replacement site starts without its predecessor's shares.
+                postingsById.keySet().forEach(id -> updatePosting(id, posting -> posting.minShare = 0));
+            }
+            incarnation = eventIncarnation;
+            applyEvent(event);
+        }
+    }
+
+    private void importEvents(BookFields imported) {
+        Stream.Builder<HistoryEvent> events = Stream.builder();
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            Queue<HistoryEvent> log = unimportedEventsByOrigin.get(origin);
+            while (!log.isEmpty()
+                    && LogPosition.getIndex(log.element().eventId().position()) <= imported.getImportedIndex(origin)) {
+                events.add(log.remove());
+            }
+        }
+        events.build().sorted(Comparator.comparingLong(HistoryEvent::timestamp)).forEach(this::applyEvent);
+    }
+
+    private void applyEvent(HistoryEvent event) {
+        BookFields fields = event.book();
+        switch (event.type()) {
+            case "POSTED" -> addPosting(event);
+            case "REPRICED", "AMENDED" ->
+                updatePosting(fields.targetRequestId(), posting -> {
+                    posting.addShare(-fields.getQuantity(site));
+                    posting.setTerms(event);
+                });
+            case "CANCEL_PENDING", "CANCELLED", "REDUCTION_STARTED" ->
+                updatePosting(fields.targetRequestId(), posting -> posting.exempt = true);
+            case String type when type.equals("TRANSFER") && fields.site() == site -> addItems(fields, /* sign= */ 1);
+            case String _ when event.eventId().origin() == site -> applyLocalEvent(event);
+            default -> {}
+        }
+    }
+
+    private void applyLocalEvent(HistoryEvent event) {
+        switch (event.type()) {
+            case "FILL" -> updatePosting(event.postingRequestId(), posting -> checkFill(event, posting));
+            case "TRANSFER", "PARK" -> addItems(event.book(), /* sign= */ -1);
+            case "SUSPENDED" -> updatePosting(event.requestId(), posting -> posting.suspended = true);
+            case "RESUMED" -> updatePosting(event.requestId(), posting -> posting.suspended = false);
+            default -> {}
+        }
+    }
+
+    private void checkFill(HistoryEvent fill, Posting posting) {
+        NavigableSet<Posting> others = getFillablePostings(posting.book);
+        findings.verifyRule(
+                Rule.FILL_FOLLOWS_PRIORITY,
+                others.isEmpty() || PRIORITY.compare(posting, others.first()) <= 0,
+                () -> fill + " took " + posting + " before " + others.first());
+        findings.verifyRule(
+                Rule.FILL_IS_AT_POSTED_PRICE, fill.price() == posting.price, () -> fill + " took " + posting);
+        posting.addShare(-fill.quantity());
+    }
+
+    private void addPosting(HistoryEvent event) {
+        BookFields fields = event.book();
+        Book book = new Book(fields.instrumentId(), Objects.requireNonNull(fields.side()));
+        postingsById.put(event.requestId(), new Posting(book, event.requestId()));
+        updatePosting(event.requestId(), posting -> {
+            posting.setTerms(event);
+            posting.minShare = fields.getQuantity(site);
+            posting.exempt = fields.minQuantity() > 1;
+        });
+    }
+
+    private void addItems(BookFields fields, int sign) {
+        for (BookFields.Item item : fields.listItems()) {
+            updatePosting(item.postingRequestId(), posting -> posting.addShare(sign * item.quantity()));
+        }
+    }
+
+    /** Applies {@code update} while the posting is outside its book. Ignores the id of an order. */
+    private void updatePosting(long requestId, Consumer<Posting> update) {
+        Posting posting = postingsById.get(requestId);
+        if (posting != null) {
+            NavigableSet<Posting> fillablePostings = getFillablePostings(posting.book);
+            fillablePostings.remove(posting);
+            update.accept(posting);
+            if (posting.minShare > 0 && !posting.exempt && !posting.suspended) {
+                fillablePostings.add(posting);
+            }
+        }
+    }
+
+    private NavigableSet<Posting> getFillablePostings(Book book) {
+        return fillablePostingsByBook.computeIfAbsent(
+                book, _ -> new TreeSet<>(PRIORITY.thenComparingLong(posting -> posting.requestId)));
+    }
+}
