@@ -196,6 +196,9 @@ public final class AuditCommand implements Callable<Integer> {
             // History is archived after a snapshot, and the smallest log makes those frequent.
             options.nodeSetting("history_retention_hours", "1").nodeSetting("log_mib", "64");
         }
+        if (previousRelease != null) {
+            options.initialClassPath(previousRelease.resolve("lib").resolve("*").toString());
+        }
         nodeSettings.forEach(options::nodeSetting);
         return options.build();
     }
