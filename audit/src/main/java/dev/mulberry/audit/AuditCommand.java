@@ -215,7 +215,9 @@ public final class AuditCommand implements Callable<Integer> {
     private void loseSite(int site, AuditRun run, FaultInjector faults) throws IOException, InterruptedException {
         int survivor = (site + 1) % Protocol.MAX_SITE_COUNT;
         Session operator = run.getRecorder().getOperatorSession(survivor);
-        faults.destroySite(site);
+        long isolationWallNanos = faults.isolateSite(site);
+        run.exportAtSite(site);
+        faults.destroySite(site, isolationWallNanos);
         run.moveFixGateway(survivor);
         operator.runOperatorCommand("site.retire", Protocol.formatSite(site)).join();
         if (replacesSite) {

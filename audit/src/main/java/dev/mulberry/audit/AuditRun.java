@@ -64,6 +64,12 @@ final class AuditRun implements AutoCloseable {
         export = new ExportRecorder(cluster, directory, duration);
     }
 
+    void exportAtSite(int site) throws IOException, InterruptedException {
+        if (export != null) {
+            var _ = export.continueSeries(site);
+        }
+    }
+
     void checkPlacementStep(PlacementStep step) {
         findings.checkPlacementStep(step);
     }

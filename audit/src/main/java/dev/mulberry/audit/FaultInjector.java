@@ -120,13 +120,18 @@ final class FaultInjector {
         cluster.waitUntilReady(RECOVERY_TIMEOUT);
     }
 
-    /** Cuts {@code site} off, so that it holds unconfirmed fills, and then erases all its nodes. */
-    void destroySite(int site) throws InterruptedException {
+    /** Cuts {@code site} off for good, waits until it holds unconfirmed fills, and returns the time of the cut. */
+    long isolateSite(int site) throws InterruptedException {
         applyFault(Kind.PARTITION, Protocol.formatSite(site));
         long startWallNanos = Observation.readWallNanos();
         Thread.sleep(Duration.ofSeconds(3));
+        return startWallNanos;
+    }
+
+    /** Erases all nodes of {@code site}, which has been cut off since {@code isolationWallNanos}. */
+    void destroySite(int site, long isolationWallNanos) {
         listNodes(site).forEach(node -> applyFault(Kind.WIPE, node));
-        isolations.add(new Isolation(site, startWallNanos, Observation.readWallNanos()));
+        isolations.add(new Isolation(site, isolationWallNanos, Observation.readWallNanos()));
     }
 
     /** Starts a destroyed site as {@code incarnation}, and returns when its nodes are ready. */

@@ -8,11 +8,13 @@ import dev.mulberry.protocol.Side;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,7 +40,6 @@ final class PriorityCheck {
         long quantity;
         long priorityTimestamp;
         long minShare;
-        boolean exempt;
         boolean suspended;
 
         Posting(Book book, long requestId) {
@@ -73,6 +74,9 @@ final class PriorityCheck {
                     ArrayDeque::new)
             .limit(Protocol.MAX_SITE_COUNT)
             .toList();
+
+    /** The postings that may be passed over. A cancel can precede its posting. */
+    private final Set<Long> exemptIds = new HashSet<>();
 
     PriorityCheck(int site, Findings findings) {
         this.site = site;
@@ -120,8 +124,10 @@ final class PriorityCheck {
                     posting.addShare(-fields.getQuantity(site));
                     posting.setTerms(event);
                 });
-            case "CANCEL_PENDING", "CANCELLED", "REDUCTION_STARTED" ->
-                updatePosting(fields.targetRequestId(), posting -> posting.exempt = true);
+            case "CANCEL_PENDING", "CANCELLED", "REDUCTION_STARTED" -> {
+                exemptIds.add(fields.targetRequestId());
+                updatePosting(fields.targetRequestId(), _ -> {});
+            }
             case String type when type.equals("TRANSFER") && fields.site() == site -> addItems(fields, /* sign= */ 1);
             case String _ when event.eventId().origin() == site -> applyLocalEvent(event);
             default -> {}
@@ -153,10 +159,12 @@ final class PriorityCheck {
         BookFields fields = event.book();
         Book book = new Book(fields.instrumentId(), Objects.requireNonNull(fields.side()));
         postingsById.put(event.requestId(), new Posting(book, event.requestId()));
+        if (fields.minQuantity() > 1) {
+            exemptIds.add(event.requestId());
+        }
         updatePosting(event.requestId(), posting -> {
             posting.setTerms(event);
             posting.minShare = fields.getQuantity(site);
-            posting.exempt = fields.minQuantity() > 1;
         });
     }
 
@@ -173,7 +181,7 @@ final class PriorityCheck {
             NavigableSet<Posting> fillablePostings = getFillablePostings(posting.book);
             fillablePostings.remove(posting);
             update.accept(posting);
-            if (posting.minShare > 0 && !posting.exempt && !posting.suspended) {
+            if (posting.minShare > 0 && !posting.suspended && !exemptIds.contains(requestId)) {
                 fillablePostings.add(posting);
             }
         }

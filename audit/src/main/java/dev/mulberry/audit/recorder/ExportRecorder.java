@@ -73,7 +73,8 @@ public final class ExportRecorder {
         return new ExportRecord(rowsByShard, commands, mismatchedFiles);
     }
 
-    private CommandResult continueSeries(int site) throws IOException, InterruptedException {
+    /** Adds an export from {@code site} to the series, if it succeeds. */
+    public synchronized CommandResult continueSeries(int site) throws IOException, InterruptedException {
         Path file = directory.resolve("export-" + files.size() + ".csv");
         CommandResult result =
                 exportHistory(file, site, files.isEmpty() ? List.of() : List.of("--after=" + files.getLast()));
