@@ -6,6 +6,7 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.FrameWriterPool;
+import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonEncoder;
@@ -20,7 +21,12 @@ import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to one node: its logon, framing, heartbeats, and how long it has owed an answer. */
+/**
+ * One connection to one node: its logon, framing, heartbeats, and how long it has owed an answer.
+ *
+ * <p>A connection can stall in one direction. The node then reads no request, but still sends fills and confirmations. Such
+ * input therefore ends a silence only while the answers are not overdue.
+ */
 final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Receives the link's events. */
     interface Owner {
@@ -35,6 +41,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final int SILENT_INTERVALS_UNTIL_FAILURE = 2;
+    private static final long ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A read of this size shows that the session is behind its input, where an answer may already be waiting. */
+    private static final int BACKLOG_READ_BYTES = 8 * 1024;
 
     private final int nodeIndex;
     private final SessionOptions options;
@@ -55,6 +65,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private long lastReceivedNanos;
     private long receivedBytes;
     private long waitingSinceNanos;
+    private long answerDeadlineNanos = Long.MAX_VALUE;
 
     GatewayLink(
             Connector connector,
@@ -122,6 +133,12 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         if (waitingSinceNanos == NOT_WAITING) {
             waitingSinceNanos = nowNanos;
         }
+        answerDeadlineNanos = Math.min(answerDeadlineNanos, nowNanos + ANSWER_OVERDUE_NANOS);
+    }
+
+    /** Records that the node has answered something, or has nothing to answer. */
+    void clearAnswerDeadline() {
+        answerDeadlineNanos = Long.MAX_VALUE;
     }
 
     /** Asks for an immediate echo, which tells a silent node from a slow shard. At most one is outstanding. */
@@ -186,12 +203,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     public void onBytes(DirectBuffer buffer, int offset, int length) {
         lastReceivedNanos = nanoClock.getAsLong();
         receivedBytes += length;
-        if (heartbeatOutstanding) {
-            owner.onHeartbeatAnswered(lastReceivedNanos - heartbeatSentNanos);
-        }
-        if (logon != null) {
-            waitingSinceNanos = NOT_WAITING;
-            heartbeatOutstanding = false;
+        if (logon != null && (lastReceivedNanos < answerDeadlineNanos || length >= BACKLOG_READ_BYTES)) {
+            endSilence();
         }
         try {
             reader.read(buffer, offset, length, this);
@@ -215,12 +228,18 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                         accepted.nodeId(),
                         accepted.siteCount(),
                         accepted.shardCount());
-                waitingSinceNanos = NOT_WAITING;
+                clearAnswerDeadline();
+                endSilence();
                 owner.onLoggedOn(this, logon);
             }
             case LogoutDecoder.TEMPLATE_ID -> {
                 LogoutDecoder logout = frame.decode(new LogoutDecoder());
                 onClosed(new MulberryException(logout.reason(), logout.detail()));
+            }
+            case HeartbeatDecoder.TEMPLATE_ID -> {
+                clearAnswerDeadline();
+                endSilence();
+                owner.onFrame(this, frame);
             }
             case NodeReadyDecoder.TEMPLATE_ID -> nodeReady = true;
             default -> owner.onFrame(this, frame);
@@ -233,6 +252,14 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
             close();
             owner.onFailed(this, cause);
         }
+    }
+
+    private void endSilence() {
+        if (heartbeatOutstanding) {
+            owner.onHeartbeatAnswered(lastReceivedNanos - heartbeatSentNanos);
+        }
+        waitingSinceNanos = NOT_WAITING;
+        heartbeatOutstanding = false;
     }
 
     private void flushFrames(long nowNanos) {

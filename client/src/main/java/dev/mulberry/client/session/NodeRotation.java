@@ -18,6 +18,10 @@ final class NodeRotation {
         this.firstAlternative = nodeCount > 2 ? random.nextInt(nodeCount - 1) : 0;
     }
 
+    int getHomeIndex() {
+        return homeIndex;
+    }
+
     /** Returns every node's index once before it repeats any. */
     int takeNextIndex() {
         int distance = position == 0 ? 0 : 1 + (firstAlternative + position - 1) % (nodeCount - 1);

@@ -90,6 +90,7 @@ final class PendingRequests {
     private long nextRetryNanos = Long.MAX_VALUE;
     private long nextScanNanos;
     private boolean subscribed;
+    private boolean answered;
 
     PendingRequests(Cursors cursors, RequestEncoder encoder, SessionOptions options, SessionListener listener) {
         this.cursors = cursors;
@@ -100,6 +101,13 @@ final class PendingRequests {
 
     boolean isEmpty() {
         return entriesById.isEmpty();
+    }
+
+    /** Returns whether a request has been answered since the previous call. */
+    boolean takeAnswered() {
+        boolean result = answered;
+        answered = false;
+        return result;
     }
 
     void addRequest(Request request, @Nullable FrameWriter writer, long nowNanos) {
@@ -136,6 +144,7 @@ final class PendingRequests {
         }
         recordOrderState(report, entry, terminal);
         recordCancelState(requestId, entry, terminal);
+        answered |= entry != null;
         return entry != null;
     }
 
@@ -165,6 +174,7 @@ final class PendingRequests {
     }
 
     void onRejected(long requestId, Reason reason, String detail) {
+        answered = true;
         Entry entry = entriesById.get(requestId);
         if (entry == null) {
             return;

@@ -153,8 +153,11 @@ public final class SessionCore {
             window.advanceLimit(activeLink);
         }
         long deadlineNanos = Math.min(queries.poll(nowNanos), requests.poll(links.getWriter(), nowNanos));
-        deadlineNanos =
-                Math.min(deadlineNanos, links.poll(nowNanos, !requests.isEmpty() || queries.isAnswerExpected()));
+        boolean answerExpected = !requests.isEmpty() || queries.isAnswerExpected();
+        if (activeLink != null && (requests.takeAnswered() || !answerExpected)) {
+            activeLink.clearAnswerDeadline();
+        }
+        deadlineNanos = Math.min(deadlineNanos, links.poll(nowNanos, answerExpected));
         return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
     }
 

@@ -57,7 +57,6 @@ final class SiteLinks implements GatewayLink.Owner {
     private final RandomGenerator random;
     private final Handler handler;
     private final FailoverTimeout timeout;
-    private final int homeNodeIndex;
     private final NodeRotation rotation;
 
     /** The active link, or until it has logged on, the first candidate for that role. */
@@ -94,9 +93,9 @@ final class SiteLinks implements GatewayLink.Owner {
         this.handler = handler;
         this.timeout = new FailoverTimeout(options.getFailoverTimeout(), nanoClock.getAsLong());
         LeaderRoute route = options.getLeaderRoute();
-        this.homeNodeIndex =
+        int homeIndex =
                 route == null ? connector.chooseHomeIndex(random) : route.addressIndex() % connector.getNodeCount();
-        this.rotation = new NodeRotation(connector.getNodeCount(), homeNodeIndex, random);
+        this.rotation = new NodeRotation(connector.getNodeCount(), homeIndex, random);
         this.primaryDueNanos = nanoClock.getAsLong();
         this.spareDueNanos = primaryDueNanos + FIRST_LOGON_TIMEOUT_NANOS;
         this.urgentSpareDueNanos = spareDueNanos;
@@ -249,7 +248,7 @@ final class SiteLinks implements GatewayLink.Owner {
     /** Takes the next step back to the home node, if one is due. No answer may be outstanding. */
     private void approachHome(GatewayLink current, long nowNanos) {
         // A move leaves the account without a session for a moment, which must not trigger a cancel-on-disconnect.
-        if (current.getNodeIndex() == homeNodeIndex
+        if (current.getNodeIndex() == rotation.getHomeIndex()
                 || !options.hasStandbyConnection()
                 || !options.getCancelOnDisconnect().isZero()) {
             returnDueNanos = Long.MAX_VALUE;
@@ -258,8 +257,8 @@ final class SiteLinks implements GatewayLink.Owner {
         } else if (nowNanos >= returnDueNanos) {
             returnDueNanos = drawSpreadTime(nowNanos);
             closeHomeProbe();
-            if (spare == null || spare.getNodeIndex() != homeNodeIndex) {
-                homeProbe = openLink(homeNodeIndex);
+            if (spare == null || spare.getNodeIndex() != rotation.getHomeIndex()) {
+                homeProbe = openLink(rotation.getHomeIndex());
             } else if (spare.isNodeReady()) {
                 current.close();
                 primary = spare;

@@ -3,9 +3,11 @@ package dev.mulberry.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.session.FakeSite.NodeState;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +69,60 @@ class FailoverTest extends SessionFixture {
         advanceMillis(timeoutMillis + 10);
 
         assertThat(site.getActive().requestIds).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesANodeThatSendsReportsButReceivesNoRequests(boolean standby) {
+        startSession(OPTIONS.withStandbyConnection(standby));
+        site.getActive().inputStalled = true;
+        sendRequest(new Cancel(2, BOND, 1));
+
+        sendFillsOfEarlierRequest(1, 800);
+
+        assertThat(site.getActive().requestIds).containsExactly(2L);
+    }
+
+    @Test
+    void staysOnANodeThatSendsReportsWhileOneShardIsSlow() {
+        startSession(OPTIONS);
+        sendOrder(2);
+
+        sendFillsOfEarlierRequest(1, 15_000);
+
+        assertThat(site.connections).hasSize(2).noneMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void staysOnANodeWhileItReadsABacklogOfReports() {
+        startSession(OPTIONS);
+        site.getActive().inputStalled = true;
+        sendOrder(2);
+
+        sendFillsOfEarlierRequest(100, 3_000);
+
+        assertThat(site.connections).hasSize(2).noneMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void sendsNoProbeWhileRequestsAreAnsweredLate() {
+        startSession(OPTIONS);
+        for (int requestId = 1; requestId <= 1_500; requestId++) {
+            sendOrder(requestId);
+            site.getActive().sendFill(requestId / 2, requestId);
+        }
+
+        assertThat(site.getActive().templateIds).doesNotContain(HeartbeatDecoder.TEMPLATE_ID);
+    }
+
+    private void sendFillsOfEarlierRequest(int fillsPerRead, int durationMillis) {
+        long position = 0;
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 20) {
+            for (int index = 0; index < fillsPerRead; index++) {
+                site.getActive().sendFill(1, ++position);
+            }
+            advanceMillis(20);
+        }
     }
 
     @Test

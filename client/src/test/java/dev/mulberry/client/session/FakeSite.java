@@ -96,6 +96,9 @@ final class FakeSite implements Connector {
         /** The number of delivery steps that this connection skips, as while TCP waits to retransmit a lost segment. */
         int stalledStepCount;
 
+        /** While set, the node receives nothing from this connection, but its output still arrives. */
+        boolean inputStalled;
+
         private final FrameWriter input = new FrameWriter();
         private boolean connected;
 
@@ -165,8 +168,10 @@ final class FakeSite implements Connector {
                 connected = true;
                 listener.onConnected();
             }
-            new FrameReader().read(input.getBuffer(), 0, input.getLength(), this::handleFrame);
-            input.clear();
+            if (!inputStalled) {
+                new FrameReader().read(input.getBuffer(), 0, input.getLength(), this::handleFrame);
+                input.clear();
+            }
             if (output.getLength() > 0) {
                 listener.onBytes(output.getBuffer(), 0, output.getLength());
                 output.clear();

@@ -21,13 +21,17 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
 
     // Counted in checks instead of time, so that a node that was itself paused does not blame its peers.
     private static final int KEEPALIVE_CHECK_COUNT = 4;
-    private static final int TIMEOUT_CHECK_COUNT = 20;
+    private static final int WAN_TIMEOUT_CHECK_COUNT = 20;
+
+    /** Shorter, because a gateway has no other path to a shard's leader, and cancels wait until it reconnects. */
+    private static final int SITE_TIMEOUT_CHECK_COUNT = 10;
 
     private final PeerTransport transport;
     private final int remoteAddress;
     private final LoopCounts remoteLoopCounts;
     private final boolean outbound;
     private final LongAdder sentBytes;
+    private final int timeoutCheckCount;
     private final Runnable flush = this::flushOutput;
     private final MutableDirectBuffer output = new ExpandableArrayBuffer();
     private int outputLength;
@@ -50,6 +54,7 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         this.outbound = outbound;
         boolean sameSite = Address.getSite(remoteAddress) == Address.getSite(thread.getAddress());
         sentBytes = transport.getCounters().getCounter(sameSite ? "site_bytes_sent" : "wan_bytes_sent");
+        timeoutCheckCount = sameSite ? SITE_TIMEOUT_CHECK_COUNT : WAN_TIMEOUT_CHECK_COUNT;
     }
 
     /** Returns whether this node opened the connection. */
@@ -71,7 +76,7 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
 
     /** Sends a keepalive if the connection is idle, and closes it if nothing arrives, as on a link that is cut. */
     void checkLiveness() {
-        if (++checksSinceRead == TIMEOUT_CHECK_COUNT) {
+        if (++checksSinceRead == timeoutCheckCount) {
             transport.getCounters().getCounter("peer_connections_timed_out").increment();
             close();
         } else if (++checksSinceWrite >= KEEPALIVE_CHECK_COUNT) {
