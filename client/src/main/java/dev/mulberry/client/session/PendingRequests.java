@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -166,14 +167,17 @@ final class PendingRequests {
     void onMassCancelAccepted(long requestId) {
         Entry entry = entriesById.remove(requestId);
         if (entry != null && entry.request instanceof MassCancel massCancel) {
-            acceptedMassCancelsByScope.put(Optional.ofNullable(massCancel.instrument()), massCancel);
+            acceptedMassCancelsByScope.merge(
+                    Optional.ofNullable(massCancel.instrument()),
+                    massCancel,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Request::requestId)));
             if (!entry.acceptanceReported) {
                 listener.onMassCancelAccepted(massCancel);
             }
         }
     }
 
-    void onRejected(long requestId, Reason reason, String detail) {
+    void onRejected(long requestId, Reason reason, String detail, long nowNanos) {
         answered = true;
         Entry entry = entriesById.get(requestId);
         if (entry == null) {
@@ -184,8 +188,10 @@ final class PendingRequests {
             entry.uncertain = false;
         }
         entry.uncertain |= reason == Reason.OUTCOME_UNKNOWN;
+        // A new instrument reaches each node separately, and a cancel carries no cursor that would wait for it.
+        boolean instrumentExpected = reason == Reason.UNKNOWN_INSTRUMENT && nowNanos < entry.expiryNanos;
         boolean retry = entry.request.isCancel()
-                ? Protocol.isTransient(reason) || reason == Reason.OUTCOME_UNKNOWN
+                ? Protocol.isTransient(reason) || reason == Reason.OUTCOME_UNKNOWN || instrumentExpected
                 : Protocol.isTransient(reason) && entry.uncertain;
         if (retry) {
             rejectedEntries.add(entry);
@@ -229,6 +235,8 @@ final class PendingRequests {
 
     /** Sends, in id order, every request that has no copy in flight. */
     void onConnected(FrameWriter writer, boolean subscribedToReports) {
+        // A return to the home node replaces a connection that has not failed.
+        onDisconnected();
         subscribed = subscribedToReports;
         heldEntries.clear();
         rejectedEntries.clear();
@@ -248,9 +256,11 @@ final class PendingRequests {
     long poll(@Nullable FrameWriter writer, long nowNanos) {
         if (nowNanos >= nextRetryNanos) {
             sendAndClear(rejectedEntries, writer);
+            sendHeldCancels(writer);
         }
-        nextRetryNanos =
-                rejectedEntries.isEmpty() ? Long.MAX_VALUE : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
+        nextRetryNanos = rejectedEntries.isEmpty() && heldEntries.isEmpty()
+                ? Long.MAX_VALUE
+                : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
         if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
             nextScanNanos = nowNanos + options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
             for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
@@ -304,7 +314,7 @@ final class PendingRequests {
         List<Entry> waiting = List.copyOf(entries);
         entries.clear();
         for (Entry entry : waiting) {
-            if (!entry.inFlight && entry.equals(entriesById.get(entry.request.requestId()))) {
+            if (isUnsent(entry)) {
                 sendEntry(entry, writer);
             }
         }
@@ -318,9 +328,26 @@ final class PendingRequests {
         if (subscribed && instrument != null && !cursors.isStarted(instrument.shard())) {
             heldEntries.add(entry);
         } else {
-            encoder.encodeRequest(entry.request, cursors, writer);
-            entry.inFlight = true;
+            writeEntry(entry, writer);
         }
+    }
+
+    /** A stream does not start at a node that cannot reach its leader. That node sends a waiting cancel's session elsewhere. */
+    private void sendHeldCancels(@Nullable FrameWriter writer) {
+        for (Entry entry : heldEntries) {
+            if (writer != null && entry.request.isCancel() && isUnsent(entry)) {
+                writeEntry(entry, writer);
+            }
+        }
+    }
+
+    private boolean isUnsent(Entry entry) {
+        return !entry.inFlight && entry.equals(entriesById.get(entry.request.requestId()));
+    }
+
+    private void writeEntry(Entry entry, FrameWriter writer) {
+        encoder.encodeRequest(entry.request, cursors, writer);
+        entry.inFlight = true;
     }
 
     private void abandonEntry(Entry entry, Reason reason, String detail) {

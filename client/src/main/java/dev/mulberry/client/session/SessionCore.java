@@ -233,7 +233,10 @@ public final class SessionCore {
                 case RequestRejectedDecoder.TEMPLATE_ID -> {
                     frame.decode(requestRejected);
                     requests.onRejected(
-                            requestRejected.requestId(), requestRejected.reason(), requestRejected.detail());
+                            requestRejected.requestId(),
+                            requestRejected.reason(),
+                            requestRejected.detail(),
+                            nanoClock.getAsLong());
                 }
                 case MassCancelAcceptedDecoder.TEMPLATE_ID ->
                     requests.onMassCancelAccepted(

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.NodeReadyEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
@@ -89,6 +90,48 @@ class RetryTest extends SessionFixture {
 
         assertThat(site.getActive().requestIds).containsExactly(1L);
         assertEvents("CANCELLED 1", "accepted 1");
+    }
+
+    @Test
+    void theNewestMassCancelIsRepeatedWhicheverWasAcceptedLast() {
+        sendRequest(MassCancel.ofAllInstruments(1));
+        sendRequest(MassCancel.ofAllInstruments(2));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(1));
+
+        killActiveNode();
+
+        assertThat(site.getActive().requestIds).containsExactly(2L);
+    }
+
+    @Test
+    void anAcceptedCancelIsRepeatedOnTheReturnToTheHomeNode() {
+        int homeIndex = site.getActive().nodeIndex;
+        killActiveNode();
+        sendRequest(MassCancel.ofAllInstruments(1));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(1));
+        site.nodeStates[homeIndex] = FakeSite.NodeState.RUNNING;
+
+        for (int second = 0; second < 60; second++) {
+            site.connections.forEach(connection -> connection.sendMessage(new NodeReadyEncoder(), ready -> {}));
+            advanceMillis(1_000);
+        }
+
+        assertThat(site.getActive().nodeIndex).isEqualTo(homeIndex);
+        assertThat(site.getActive().requestIds).containsExactly(1L);
+    }
+
+    @Test
+    void aCancelOfAnInstrumentThatTheNodeLacksIsRetriedUntilTheRequestTimeout() {
+        sendRequest(new Cancel(2, BOND, 1));
+        site.getActive().sendRejection(2, Reason.UNKNOWN_INSTRUMENT);
+        advanceMillis(1_000);
+        assertThat(site.getActive().requestIds).containsExactly(2L, 2L);
+        assertEvents();
+
+        site.getActive().sendRejection(2, Reason.UNKNOWN_INSTRUMENT);
+
+        assertEvents("UNKNOWN_INSTRUMENT 2");
     }
 
     @Test

@@ -23,6 +23,9 @@ final class CommandQueue {
 
     static final Rejection UNAVAILABLE = new Rejection(Reason.UNAVAILABLE, "the shard's leader did not answer in time");
 
+    private static final String NO_LEADER_DETAIL =
+            "this node cannot reach the leader of a shard; repeat the cancel at another node";
+
     /** Limits what a loop can put into a leader's input queue, where an overflow would end the subscription. */
     private static final int WINDOW_SIZE = 4096;
 
@@ -161,21 +164,28 @@ final class CommandQueue {
         }
     }
 
-    void expireCommands(long nowNanos) {
+    void expireCommands(long nowNanos, boolean partlyCutOff) {
         if (nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
-            expireFrom(held, nowNanos);
-            expireFrom(unsent, nowNanos);
+            expireFrom(held, nowNanos, partlyCutOff);
+            expireFrom(unsent, nowNanos, partlyCutOff);
         }
     }
 
-    /** A cancel waits for any length of time, and so does a command whose outcome only a leader can tell. */
-    private void expireFrom(ArrayDeque<PendingCommand> commands, long nowNanos) {
+    /**
+     * A cancel waits for any length of time, and so does a command whose outcome only a leader can tell.
+     *
+     * @param partlyCutOff whether this loop reaches other leaders but not this shard's. Another node may reach it, and the other
+     *     shards' answers would keep a client from moving there by itself
+     */
+    private void expireFrom(ArrayDeque<PendingCommand> commands, long nowNanos, boolean partlyCutOff) {
         for (int remainingCount = commands.size(); remainingCount > 0; remainingCount--) {
             PendingCommand command = commands.remove();
-            if (command.cancel
-                    || command.transmitted
-                    || nowNanos - command.arrivalNanos < ShardProgress.WAIT_TIMEOUT_NANOS) {
+            boolean timedOut = nowNanos - command.arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS;
+            if (command.cancel && timedOut && partlyCutOff) {
+                command.getSession().logOut(Reason.UNAVAILABLE, NO_LEADER_DETAIL);
+            }
+            if (command.cancel || command.transmitted || !timedOut) {
                 commands.add(command);
             } else {
                 boolean caughtUp = progress.getCursor().covers(command.requiredCursor);

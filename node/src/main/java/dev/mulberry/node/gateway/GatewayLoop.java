@@ -55,9 +55,6 @@ public final class GatewayLoop implements ClientAcceptor {
     /** Bounds the memory that a connection can take before it has authenticated. */
     private static final int MAX_LOGON_BYTES = 4096;
 
-    /** Several probe intervals, each of which a reachable leader answers. */
-    private static final long ISOLATION_TIMEOUT_NANOS = 5 * ShardChannel.PROBE_INTERVAL_NANOS;
-
     private final List<ShardChannel> channels = new ArrayList<>();
     private final Frame sharedFrame = new Frame();
     private final BatchReader reader = new BatchReader();
@@ -66,12 +63,12 @@ public final class GatewayLoop implements ClientAcceptor {
     private final GatewayContext context;
     private final QueryRouter queryRouter;
     private final BookSubscriptions books;
+    private final HeartbeatResponder heartbeats;
     private final SessionRegistry sessions;
     private final RequestHandler requests;
     private final QueryHandler queries;
     private final OperatorRelay operatorRelay;
     private long channelDeadlineNanos;
-    private long lastPeerMessageNanos;
 
     public GatewayLoop(NodeContext node, LoopContext loop) {
         context = new GatewayContext(node, loop);
@@ -81,7 +78,8 @@ public final class GatewayLoop implements ClientAcceptor {
             channels.add(new ShardChannel(context, shardId, sessionQueries));
         }
         books = new BookSubscriptions(context, channels, queryRouter);
-        sessions = new SessionRegistry(context, channels, books);
+        heartbeats = new HeartbeatResponder(context, channels);
+        sessions = new SessionRegistry(context, channels, books, heartbeats);
         requests = new RequestHandler(context, channels);
         queries = new QueryHandler(context, channels, sessionQueries, books);
         operatorRelay = new OperatorRelay(node, loop);
@@ -100,7 +98,7 @@ public final class GatewayLoop implements ClientAcceptor {
         } else if (Address.getRole(source) == LoopRole.SHARD && Address.getIndex(source) < channels.size()) {
             ShardChannel channel = channels.get(Address.getIndex(source));
             if (Address.getNodeId(source) != context.getNode().getNodeId()) {
-                lastPeerMessageNanos = context.getNowNanos();
+                heartbeats.onPeerMessage();
             }
             try {
                 if (schemaId == FeedBatchDecoder.SCHEMA_ID) {
@@ -146,12 +144,6 @@ public final class GatewayLoop implements ClientAcceptor {
             ShardChannel channel = channels.get(Long.numberOfTrailingZeros(shardMask));
             channelDeadlineNanos = Math.min(channelDeadlineNanos, channel.poll(nowNanos));
         }
-    }
-
-    private boolean isIsolated() {
-        NodeContext node = context.getNode();
-        return node.getTopology().getReplicaCount() > 1
-                && context.getNowNanos() - lastPeerMessageNanos > ISOLATION_TIMEOUT_NANOS;
     }
 
     private void onFeedMessage(ShardChannel channel, int templateId) {
@@ -223,13 +215,6 @@ public final class GatewayLoop implements ClientAcceptor {
             }
         }
 
-        /** An echo would keep the client waiting at a node that is cut off. Without it, the client moves if another answers. */
-        private void onHeartbeat(Frame frame) {
-            if (session.getPendingCommandCount() == 0 || !isIsolated()) {
-                sessions.onHeartbeat(session, frame);
-            }
-        }
-
         private void dispatchFrame(Frame frame) {
             switch (frame.getTemplateId()) {
                 case OrderDecoder.TEMPLATE_ID -> requests.onOrder(session, frame);
@@ -237,7 +222,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case PostDecoder.TEMPLATE_ID -> requests.onPost(session, frame);
                 case CancelDecoder.TEMPLATE_ID -> requests.onCancel(session, frame);
                 case MassCancelDecoder.TEMPLATE_ID -> requests.onMassCancel(session, frame);
-                case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
+                case HeartbeatDecoder.TEMPLATE_ID -> heartbeats.onHeartbeat(session, frame);
                 case SelectShardsDecoder.TEMPLATE_ID -> sessions.onSelectShards(session, frame);
                 case SubscribeReportsDecoder.TEMPLATE_ID -> sessions.onSubscribeReports(session, frame);
                 case LimitReportsDecoder.TEMPLATE_ID -> sessions.onLimitReports(session, frame);

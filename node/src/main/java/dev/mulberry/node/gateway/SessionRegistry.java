@@ -10,8 +10,6 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
-import dev.mulberry.protocol.HeartbeatDecoder;
-import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
@@ -54,13 +52,19 @@ final class SessionRegistry {
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private final BookSubscriptions books;
+    private final HeartbeatResponder heartbeats;
     private long nextSweepNanos;
     private long subscriptionCount;
 
-    SessionRegistry(GatewayContext context, List<ShardChannel> channels, BookSubscriptions books) {
+    SessionRegistry(
+            GatewayContext context,
+            List<ShardChannel> channels,
+            BookSubscriptions books,
+            HeartbeatResponder heartbeats) {
         this.context = context;
         this.channels = channels;
         this.books = books;
+        this.heartbeats = heartbeats;
     }
 
     Session openSession(ClientConnection connection) {
@@ -93,12 +97,6 @@ final class SessionRegistry {
         } else {
             acceptLogon(session, account, intervalMillis);
         }
-    }
-
-    void onHeartbeat(Session session, Frame frame) {
-        long sequence = frame.decode(new HeartbeatDecoder()).sequence();
-        FrameWriter output = session.getOutput();
-        output.endFrame(output.beginFrame(new HeartbeatEncoder()).sequence(sequence));
     }
 
     void onSelectShards(Session session, Frame frame) {
@@ -245,6 +243,7 @@ final class SessionRegistry {
     private void removeSession(Session session) {
         context.getCounter("gateway_connections_closed").increment();
         books.removeSession(session);
+        heartbeats.removeSession(session);
         if (session.isSubscribed()) {
             context.removeSubscribedSession(session);
             channels.forEach(channel -> channel.removeSession(session));

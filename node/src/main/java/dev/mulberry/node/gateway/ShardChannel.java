@@ -77,6 +77,10 @@ final class ShardChannel {
         return receivedSequence > 0;
     }
 
+    boolean isLedLocally() {
+        return isEstablished() && leaderNodeId == context.getNode().getNodeId();
+    }
+
     int getLeaderAddress() {
         return Address.ofShard(leaderNodeId, shardId);
     }
@@ -149,6 +153,7 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
+            context.addEstablishedChannels(1);
             context.getSubscribedSessions().forEach(this::writePresence);
         }
         while (reader.nextMessage()) {
@@ -166,7 +171,7 @@ final class ShardChannel {
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
-        commands.expireCommands(nowNanos);
+        commands.expireCommands(nowNanos, /* partlyCutOff= */ !isEstablished() && context.hasEstablishedChannel());
         if (isEstablished()) {
             reports.getReplays().writeRequests(batch);
             commands.writeCommands(batch);
@@ -189,6 +194,7 @@ final class ShardChannel {
     void resubscribe() {
         if (isEstablished()) {
             context.getCounter("gateway_resubscriptions").increment();
+            context.addEstablishedChannels(-1);
             commands.requeueInFlight();
             reports.getReplays().clear();
             context.getSubscribedSessions().forEach(session -> reports.pauseStream(session.getStream(shardId)));
