@@ -239,7 +239,7 @@ public final class AuditCommand implements Callable<Integer> {
             run.getRecorder().startDisconnectCycle(duration);
         }
         if (features.contains(Feature.STALLS)) {
-            run.getRecorder().startStalledSessions(duration);
+            run.getRecorder().startStalledSessions((double) requestsPerSecond / accountCount, duration);
         }
         if (features.contains(Feature.EXPORT)) {
             run.startExports(directory, duration);

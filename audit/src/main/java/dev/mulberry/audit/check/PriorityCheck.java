@@ -8,14 +8,13 @@ import dev.mulberry.protocol.Side;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -27,6 +26,7 @@ import java.util.stream.Stream;
  * is chosen. A posting with a minimum, or whose reduction needed other sites, may always be passed over.
  */
 final class PriorityCheck {
+    private static final long MAX_CLOCK_SKEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Comparator<Posting> PRIORITY = Comparator.<Posting>comparingLong(
                     posting -> posting.book.side() == Side.SELL ? posting.price : -posting.price)
             .thenComparingLong(posting -> posting.priorityTimestamp);
@@ -40,6 +40,7 @@ final class PriorityCheck {
         long quantity;
         long priorityTimestamp;
         long minShare;
+        boolean exempt;
         boolean suspended;
 
         Posting(Book book, long requestId) {
@@ -69,14 +70,12 @@ final class PriorityCheck {
     private final int site;
     private final Findings findings;
     private final Map<Long, Posting> postingsById = new HashMap<>();
+    private final Map<Long, Long> cancelTimestampsByTarget = new HashMap<>();
     private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
     private final List<Queue<HistoryEvent>> unimportedEventsByOrigin = Stream.<Queue<HistoryEvent>>generate(
                     ArrayDeque::new)
             .limit(Protocol.MAX_SITE_COUNT)
             .toList();
-
-    /** The postings that may be passed over. A cancel can precede its posting. */
-    private final Set<Long> exemptIds = new HashSet<>();
 
     PriorityCheck(int site, Findings findings) {
         this.site = site;
@@ -84,6 +83,7 @@ final class PriorityCheck {
     }
 
     void checkFills(List<HistoryEvent> history) {
+        history.forEach(this::recordCancel);
         int incarnation = -1;
         for (HistoryEvent event : history) {
             if (event.eventId().origin() != site) {
@@ -100,6 +100,14 @@ final class PriorityCheck {
             }
             incarnation = eventIncarnation;
             applyEvent(event);
+        }
+    }
+
+    /** Another site's cancel can overtake its log, and then takes effect without advancing this site's hybrid clock. */
+    private void recordCancel(HistoryEvent event) {
+        if (event.type().equals("CANCEL_PENDING") || event.type().equals("CANCELLED")) {
+            long maxSkewNanos = event.eventId().origin() == site ? 0 : MAX_CLOCK_SKEW_NANOS;
+            cancelTimestampsByTarget.merge(event.book().targetRequestId(), event.timestamp() - maxSkewNanos, Math::min);
         }
     }
 
@@ -124,10 +132,7 @@ final class PriorityCheck {
                     posting.addShare(-fields.getQuantity(site));
                     posting.setTerms(event);
                 });
-            case "CANCEL_PENDING", "CANCELLED", "REDUCTION_STARTED" -> {
-                exemptIds.add(fields.targetRequestId());
-                updatePosting(fields.targetRequestId(), _ -> {});
-            }
+            case "REDUCTION_STARTED" -> updatePosting(fields.targetRequestId(), posting -> posting.exempt = true);
             case String type when type.equals("TRANSFER") && fields.site() == site -> addItems(fields, /* sign= */ 1);
             case String _ when event.eventId().origin() == site -> applyLocalEvent(event);
             default -> {}
@@ -146,6 +151,10 @@ final class PriorityCheck {
 
     private void checkFill(HistoryEvent fill, Posting posting) {
         NavigableSet<Posting> others = getFillablePostings(posting.book);
+        while (!others.isEmpty()
+                && cancelTimestampsByTarget.getOrDefault(others.first().requestId, Long.MAX_VALUE) < fill.timestamp()) {
+            others.removeFirst();
+        }
         findings.verifyRule(
                 Rule.FILL_FOLLOWS_PRIORITY,
                 others.isEmpty() || PRIORITY.compare(posting, others.first()) <= 0,
@@ -159,12 +168,10 @@ final class PriorityCheck {
         BookFields fields = event.book();
         Book book = new Book(fields.instrumentId(), Objects.requireNonNull(fields.side()));
         postingsById.put(event.requestId(), new Posting(book, event.requestId()));
-        if (fields.minQuantity() > 1) {
-            exemptIds.add(event.requestId());
-        }
         updatePosting(event.requestId(), posting -> {
             posting.setTerms(event);
             posting.minShare = fields.getQuantity(site);
+            posting.exempt = fields.minQuantity() > 1;
         });
     }
 
@@ -181,7 +188,7 @@ final class PriorityCheck {
             NavigableSet<Posting> fillablePostings = getFillablePostings(posting.book);
             fillablePostings.remove(posting);
             update.accept(posting);
-            if (posting.minShare > 0 && !posting.suspended && !exemptIds.contains(requestId)) {
+            if (posting.minShare > 0 && !posting.suspended && !posting.exempt) {
                 fillablePostings.add(posting);
             }
         }

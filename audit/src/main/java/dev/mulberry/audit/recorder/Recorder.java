@@ -58,7 +58,6 @@ public final class Recorder implements AutoCloseable {
 
     private static final long LIMITED_QUANTITY = 17;
     private static final long LIMITED_REQUESTS_PER_SECOND = 50;
-    private static final long STALLED_REQUESTS_PER_SECOND = 100;
 
     private static final Duration IDLE_PERIOD = Duration.ofSeconds(4);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
@@ -194,7 +193,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** Adds a dealer and a trader whose connections stall. Each has a second session, so that reports keep arriving. */
-    public void startStalledSessions(Duration duration) {
+    public void startStalledSessions(double requestsPerSecond, Duration duration) {
         for (AccountRole role : List.of(AccountRole.DEALER, AccountRole.TRADER)) {
             AccountDefinition account =
                     new AccountDefinition(namePrefix + "stalled-" + role.value(), role, Secrets.generateSecret());
@@ -214,7 +213,7 @@ public final class Recorder implements AutoCloseable {
             featureSessions.add(stalled);
             for (RecordingSession session : List.of(stalled, addSession(featureSessions, options, null, generator))) {
                 session.connectToSite(0).join();
-                session.startLoad(STALLED_REQUESTS_PER_SECOND, duration);
+                session.startLoad(requestsPerSecond, duration);
             }
             SplittableRandom stallRandom = random.split();
             var _ = executor.submit(() -> {
