@@ -41,7 +41,10 @@ public final class Findings {
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-            new PriorityCheck(site, this).checkFills(shard.history());
+            SiteReplay.replayHistory(
+                    shard.history(),
+                    site,
+                    List.of(new PriorityCheck(site, shard.history(), this), new MassCancelCheck(site, this)));
         }
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {

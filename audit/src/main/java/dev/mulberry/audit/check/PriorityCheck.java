@@ -3,20 +3,16 @@ package dev.mulberry.audit.check;
 import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.protocol.LogPosition;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Rebuilds the books of one site from the history, in the order in which that site applied the events, and checks that
@@ -25,7 +21,7 @@ import java.util.stream.Stream;
  * <p>Shares are lower bounds. A park counts at once and a release never, because the history does not show when either
  * is chosen. A posting with a minimum, or whose reduction needed other sites, may always be passed over.
  */
-final class PriorityCheck {
+final class PriorityCheck implements SiteReplay.Listener {
     private static final long MAX_CLOCK_SKEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Comparator<Posting> PRIORITY = Comparator.<Posting>comparingLong(
                     posting -> posting.book.side() == Side.SELL ? posting.price : -posting.price)
@@ -72,35 +68,27 @@ final class PriorityCheck {
     private final Map<Long, Posting> postingsById = new HashMap<>();
     private final Map<Long, Long> cancelTimestampsByTarget = new HashMap<>();
     private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
-    private final List<Queue<HistoryEvent>> unimportedEventsByOrigin = Stream.<Queue<HistoryEvent>>generate(
-                    ArrayDeque::new)
-            .limit(Protocol.MAX_SITE_COUNT)
-            .toList();
+    private int incarnation = -1;
+    private boolean replaced;
 
-    PriorityCheck(int site, Findings findings) {
+    PriorityCheck(int site, List<HistoryEvent> history, Findings findings) {
         this.site = site;
         this.findings = findings;
+        history.forEach(this::recordCancel);
     }
 
-    void checkFills(List<HistoryEvent> history) {
-        history.forEach(this::recordCancel);
-        int incarnation = -1;
-        for (HistoryEvent event : history) {
-            if (event.eventId().origin() != site) {
-                unimportedEventsByOrigin.get(event.eventId().origin()).add(event);
-                continue;
-            }
-            if (event.type().equals("IMPORTED")) {
-                importEvents(event.book());
-            }
-            int eventIncarnation = LogPosition.getIncarnation(event.eventId().position());
-            if (incarnation >= 0 && eventIncarnation != incarnation) {
-                // A replacement site starts without its predecessor's shares.
+    @Override
+    public void onEvent(HistoryEvent event) {
+        if (event.eventId().origin() == site) {
+            if (replaced) {
+                // A replacement's first event imports the old history, in which the shares are its predecessor's.
                 postingsById.keySet().forEach(id -> updatePosting(id, posting -> posting.minShare = 0));
             }
+            int eventIncarnation = LogPosition.getIncarnation(event.eventId().position());
+            replaced = incarnation >= 0 && eventIncarnation != incarnation;
             incarnation = eventIncarnation;
-            applyEvent(event);
         }
+        applyEvent(event);
     }
 
     /** Another site's cancel can overtake its log, and then takes effect without advancing this site's hybrid clock. */
@@ -109,18 +97,6 @@ final class PriorityCheck {
             long maxSkewNanos = event.eventId().origin() == site ? 0 : MAX_CLOCK_SKEW_NANOS;
             cancelTimestampsByTarget.merge(event.book().targetRequestId(), event.timestamp() - maxSkewNanos, Math::min);
         }
-    }
-
-    private void importEvents(BookFields imported) {
-        Stream.Builder<HistoryEvent> events = Stream.builder();
-        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-            Queue<HistoryEvent> log = unimportedEventsByOrigin.get(origin);
-            while (!log.isEmpty()
-                    && LogPosition.getIndex(log.element().eventId().position()) <= imported.getImportedIndex(origin)) {
-                events.add(log.remove());
-            }
-        }
-        events.build().sorted(Comparator.comparingLong(HistoryEvent::timestamp)).forEach(this::applyEvent);
     }
 
     private void applyEvent(HistoryEvent event) {

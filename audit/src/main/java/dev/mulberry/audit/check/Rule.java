@@ -59,6 +59,8 @@ public enum Rule {
     CANCEL_STOPS_LOCAL_FILLS(4),
     /** A final cancel follows all fills of the posting, and states their sum. */
     FINAL_CANCEL_IS_EXACT(4),
+    /** A site that has applied a mass cancel starts no posting or resting order below its id, and after 5 s fills none. */
+    MASS_CANCEL_IS_COMPLETE(4),
 
     /** The wall time of an event is within the clock bound of the interval between its request and its report. */
     CLOCK_WITHIN_BOUND(5),

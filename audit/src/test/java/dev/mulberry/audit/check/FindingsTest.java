@@ -251,6 +251,11 @@ class FindingsTest {
             case FINAL_CANCEL_IS_EXACT ->
                 () -> builder.answerCancel(
                         SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
+            case MASS_CANCEL_IS_COMPLETE ->
+                () -> {
+                    builder.addMassCancel(SITE_A);
+                    fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+                };
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
             case TIMESTAMP_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ZERO, Duration.ofMillis(601));
             case MINIMUM_SURVIVES_CUT_OFF -> this::splitFillOrKillOrderAtCutOff;

@@ -106,6 +106,23 @@ final class RecordBuilder {
         addDealerReport(site, type, cancel.requestId(), cancel.targetRequestId(), 0, filledQuantity);
     }
 
+    /** Adds only the event of a mass cancel that covers all of the dealer's requests. */
+    void addMassCancel(int site) {
+        history.add(new HistoryEvent(
+                allocateEventId(site),
+                ++nowNanos,
+                nowNanos,
+                "MASS_CANCEL_ACCEPTED",
+                dealer.accountId(),
+                Long.MAX_VALUE,
+                0,
+                0,
+                0,
+                0,
+                createBookFields(0, 0),
+                history.size()));
+    }
+
     Order sendOrder(int site, long quantity) {
         return sendRequest(trader, site, Order.buy(++lastRequestId, BOND, PRICE, quantity));
     }
