@@ -20,7 +20,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoreTest {
@@ -74,6 +77,48 @@ class StoreTest {
         }
     }
 
+    /** Release 0.3.0 wrote it with {@link #writeFixture}. The second order is only in the redo log. */
+    @Test
+    void opensADirectoryOfFormatVersion3() throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(StoreTest.class.getResourceAsStream("store-3.zip"))) {
+            Files.createDirectory(directory.resolve("wal"));
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Files.copy(zip, directory.resolve(entry.getName()));
+            }
+        }
+        try (Database database = Database.openForReading(directory.resolve("sessions.db"))) {
+            assertThat(database.queryRows(row -> row.getLong(1), "SELECT id FROM orders"))
+                    .containsExactly(1L);
+        }
+
+        try (Store store = new Store(directory)) {
+            SessionStore session = new SessionStore(store, SESSION);
+            while (lastId < 2) {
+                openIds.add(++lastId);
+                sentMessages.add("message " + lastId);
+                assertThat(session.getOrders().findOrder(lastId)).contains(createOrderInDoubt());
+                assertThat(session.getOrders().getUnconfirmedFills().removeFillsThrough(new EventId(0, 0, lastId)))
+                        .containsExactly(createFill(Side.BUY));
+            }
+            assertMatchesModel(session);
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "fixture.path", matches = ".+")
+    void writeFixture() throws IOException {
+        for (lastId = 1; lastId <= 2; lastId++) {
+            try (Store store = new Store(Path.of(System.getProperty("fixture.path")))) {
+                SessionStore session = new SessionStore(store, SESSION);
+                session.getOrders().addRequest(createRequest());
+                session.getOrders().saveOrder(createOrderInDoubt());
+                session.getOrders().getUnconfirmedFills().addFill(createFill(Side.BUY));
+                changeMessages(session);
+                store.commitTransaction(() -> {});
+            }
+        }
+    }
+
     @Test
     void refusesADamagedRedoLogAtEveryStart() throws IOException {
         try (RedoLog log = new RedoLog(directory, 0, _ -> {})) {
@@ -107,7 +152,7 @@ class StoreTest {
 
     private void changeOrders(OrderStore orders) {
         openIds.add(++lastId);
-        orders.addRequest(new FixRequest(lastId, FixRequest.Kind.ORDER, "id-" + lastId, 0, lastId, 0, TERMS));
+        orders.addRequest(createRequest());
         orders.saveOrder(FixOrder.createPending(lastId, "id-" + lastId, TERMS));
         for (long id : List.copyOf(openIds)) {
             if (random.nextInt(20) == 0) {
@@ -149,6 +194,17 @@ class StoreTest {
         long id = random.nextLong(1, lastId + 2);
         assertThat(orders.findOrder("id-" + id).map(FixOrder::canFill))
                 .isEqualTo(id > lastId ? Optional.empty() : Optional.of(openIds.contains(id)));
+    }
+
+    private FixRequest createRequest() {
+        return new FixRequest(lastId, FixRequest.Kind.ORDER, "id-" + lastId, 0, lastId, 0, TERMS);
+    }
+
+    private FixOrder createOrderInDoubt() {
+        return FixOrder.createPending(lastId, "id-" + lastId, TERMS)
+                .withTermsEvent(new EventId(0, 0, lastId))
+                .withFill(1, 1)
+                .withInDoubtQuantity(3);
     }
 
     private Fill createFill(Side side) {

@@ -9,6 +9,8 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.NodeId;
@@ -21,7 +23,10 @@ import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.RunningHash;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.OriginLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -47,18 +52,15 @@ class FormatFixtureTest {
     private static final int POSTING_COUNT = 40;
     private static final int POSTING_QUANTITY = 90;
     private static final int ORDER_QUANTITY = 7;
+    private static final int ARCHIVE_FILL_COUNT = 400;
     /** Later than every timestamp in a fixture. */
     private static final Duration RESTART_TIME = Duration.ofMinutes(10);
 
     @ParameterizedTest
-    @ValueSource(strings = {"/format-version-1.zip", "/format-version-2.zip"})
+    @ValueSource(strings = {"/format-version-1.zip", "/format-version-2.zip", "/format-version-3.zip"})
     void clusterFindsEveryAccountPostingAndFill(String fixture) throws IOException {
         Scheduler scheduler = new Scheduler(1);
-        Cluster cluster = new Cluster(SETTINGS, scheduler, new Recorder(scheduler, null), _ -> List.of());
-        loadDisks(cluster, FormatFixtureTest.class.getResourceAsStream(fixture));
-        scheduler.runFor(RESTART_TIME);
-        cluster.getNodes().forEach(SimulatedNode::start);
-        scheduler.runFor(Duration.ofSeconds(3));
+        Cluster cluster = startCluster(scheduler, fixture);
 
         for (int site = 0; site < SETTINGS.getSiteCount(); site++) {
             ReferenceData data =
@@ -82,6 +84,27 @@ class FormatFixtureTest {
     }
 
     @Test
+    void archiveAndHistoryOfEveryNodeHoldAWholeOriginLog() throws IOException {
+        Scheduler scheduler = new Scheduler(1);
+        for (SimulatedNode node :
+                startCluster(scheduler, "/format-version-3-archive.zip").getNodes()) {
+            OriginLog log = node.getShard(0).getHistory().getLog(0);
+            List<EventType> types = new ArrayList<>();
+            long runningHash = RunningHash.INITIAL;
+            while (types.size() < log.getLastIndex()) {
+                HistoryEvent event = readEvent(scheduler, log, types.size() + 1);
+                types.add(EventCodec.readType(event.getBuffer(), event.getOffset()));
+                runningHash = RunningHash.extend(runningHash, event.getBuffer(), event.getOffset(), event.getLength());
+            }
+
+            assertThat(node.getNode().isReady()).isTrue();
+            assertThat(log.getStartPosition().index()).isPositive();
+            assertThat(types).filteredOn(EventType.FILL::equals).hasSize(ARCHIVE_FILL_COUNT);
+            assertThat(runningHash).isEqualTo(node.getShard(0).getEngine().getRunningHash(0));
+        }
+    }
+
+    @Test
     @EnabledIfSystemProperty(named = "fixture.path", matches = ".+")
     void writeFixture() throws IOException {
         Simulation simulation = Simulation.start(SETTINGS);
@@ -99,6 +122,47 @@ class FormatFixtureTest {
             simulation.awaitOutcome(traders.getFirst().send(id -> Order.buy(id, instrument, 1, 1)));
             simulation.runFor(Duration.ofMillis(300));
         }
+        saveDisks(simulation);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "fixture.path", matches = ".+")
+    void writeArchiveFixture() throws IOException {
+        Simulation simulation = Simulation.start(ClusterSettings.SHORT_RETENTION);
+        Instrument instrument = simulation.getInstruments().getFirst();
+        SimulatedClient trader = simulation.connectTrader("a");
+        simulation.awaitOutcome(simulation
+                .connectDealer("a")
+                .send(id -> Post.offer(id, instrument, SimulatedClient.DEFAULT_PRICE, 1_000_000)));
+        for (int i = 0; i < ARCHIVE_FILL_COUNT; i++) {
+            simulation.awaitOutcome(trader.buy(1));
+            simulation.runFor(Duration.ofMillis(50));
+        }
+        saveDisks(simulation);
+    }
+
+    private static Cluster startCluster(Scheduler scheduler, String fixture) throws IOException {
+        Cluster cluster = new Cluster(SETTINGS, scheduler, new Recorder(scheduler, null), _ -> List.of());
+        loadDisks(cluster, FormatFixtureTest.class.getResourceAsStream(fixture));
+        scheduler.runFor(RESTART_TIME);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        scheduler.runFor(Duration.ofSeconds(3));
+        return cluster;
+    }
+
+    private static HistoryEvent readEvent(Scheduler scheduler, OriginLog log, long index) {
+        var query = dev.mulberry.storage.history.HistoryQuery.ofRange(index, index, EventCodec.MAX_EVENT_BYTES);
+        CompletableFuture<HistoryEvent> event = new CompletableFuture<>();
+        if (index <= log.getStartPosition().index()) {
+            log.readArchived(query, page -> event.complete(page.getEvent(0)));
+        } else {
+            log.read(query, page -> event.complete(page.getEvent(0)));
+        }
+        scheduler.runFor(Duration.ofMillis(20));
+        return event.resultNow();
+    }
+
+    private static void saveDisks(Simulation simulation) throws IOException {
         try (ZipOutputStream zip =
                 new ZipOutputStream(Files.newOutputStream(Path.of(System.getProperty("fixture.path"))))) {
             for (SimulatedNode node : simulation.getLiveNodes()) {

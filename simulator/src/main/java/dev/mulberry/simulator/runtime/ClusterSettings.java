@@ -3,6 +3,7 @@ package dev.mulberry.simulator.runtime;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +18,10 @@ public record ClusterSettings(
     /** Three sites of three nodes and one shard, with buffers so small that a few seconds of trading fill them. */
     public static final ClusterSettings DEFAULT =
             new ClusterSettings(List.of(3, 3, 3), 3, 1, false, new NodeSettings(1, 1, 256 << 10, 256));
+
+    /** A retention period of one second, and files so small that a few hundred fills are archived. */
+    public static final ClusterSettings SHORT_RETENTION =
+            DEFAULT.withNodeSettings(new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false, false));
 
     public ClusterSettings withNodeCounts(Integer... newNodeCounts) {
         return new ClusterSettings(List.of(newNodeCounts), replicaCount, shardCount, hasNtp, nodeSettings);

@@ -10,7 +10,6 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
-import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.TimeInForce;
@@ -48,10 +47,8 @@ abstract class Scenario {
         startCluster(new Simulation(ClusterSettings.DEFAULT, 1, null));
     }
 
-    /** Starts with a retention period of one second, and files so small that a few hundred fills are archived. */
     final void startClusterWithRetention() {
-        NodeSettings retaining = new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false, false);
-        startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeSettings(retaining), 1, null));
+        startCluster(new Simulation(ClusterSettings.SHORT_RETENTION, 1, null));
     }
 
     /** Starts with equal shares that move only on request and are never parked, so that a script knows where quota is. */
