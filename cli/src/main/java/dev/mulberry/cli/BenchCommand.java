@@ -170,6 +170,7 @@ final class BenchCommand implements Callable<Integer> {
                 openInstant,
                 threadCount,
                 directToLeaders,
+                /* forcePolling= */ false,
                 /* cancelEarlierPostings= */ traceFile == null,
                 policySettings);
         return new Benchmark(

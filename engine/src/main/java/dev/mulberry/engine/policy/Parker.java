@@ -127,10 +127,16 @@ final class Parker {
         return parked > 0;
     }
 
+    /**
+     * Sets {@link #nextReviewNanos} to the first queued book's time, or to {@code Long.MAX_VALUE} if there is none. It does not
+     * branch: under load the queue is so rarely empty that taking that branch would deoptimize the compiled caller.
+     */
     private void updateNextReview() {
-        long dueNanos = reviewNanos.get(reviewQueue.getInt(reviewQueue.getHead(), 0), 0);
-        // An empty queue reads as 0, which becomes Long.MAX_VALUE. A branch that rare would discard compiled code.
-        nextReviewNanos.set(Math.max(dueNanos, (dueNanos - 1) >>> 1));
+        // The head of an empty queue is NO_ROW, whose book and time both read as 0.
+        int firstBook = reviewQueue.getInt(reviewQueue.getHead(), 0);
+        long dueNanos = reviewNanos.get(firstBook, 0);
+        long oneIfEmpty = 1 - Long.signum(dueNanos);
+        nextReviewNanos.set(dueNanos + oneIfEmpty * Long.MAX_VALUE);
     }
 
     private double getKeptFraction() {

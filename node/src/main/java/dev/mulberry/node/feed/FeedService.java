@@ -47,6 +47,7 @@ public final class FeedService implements ShardService {
     private final CommandDecoder commandDecoder = new CommandDecoder();
     private final Shard shard;
     private final MergedHistory history;
+    private final PageReader pageReader;
     private final CommandIntake intake;
     private final DisconnectTimers disconnectTimers;
     private final QueryServer queryServer;
@@ -54,6 +55,7 @@ public final class FeedService implements ShardService {
     public FeedService(Shard shard) {
         this.shard = shard;
         history = new MergedHistory(shard);
+        pageReader = new PageReader(shard, history);
         intake = new CommandIntake(shard);
         disconnectTimers = new DisconnectTimers(shard, intake, openSubscriptions);
         queryServer = new QueryServer(shard, history);
@@ -240,13 +242,15 @@ public final class FeedService implements ShardService {
             return;
         }
         shard.getNodeContext().getCounters().getCounter("feed_replay_reads").increment();
-        history.readPage(after, laggingAccounts.narrowQuery(history.createReplayFilter()), Long.MAX_VALUE, page -> {
-            if (subscription.isOpen()
-                    && (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page))) {
-                subscription.addReplayPage(replayId, page, false);
-            }
-            shard.requestPoll();
-        });
+        pageReader.readPage(
+                after, laggingAccounts.narrowQuery(pageReader.createReplayFilter()), Long.MAX_VALUE, page -> {
+                    if (subscription.isOpen()
+                            && (page.failure() != Reason.NONE
+                                    || !tryFinishReplay(subscription, replayId, accounts, page))) {
+                        subscription.addReplayPage(replayId, page, false);
+                    }
+                    shard.requestPoll();
+                });
     }
 
     /** Lowers {@code after} to before the first event that the stream may have missed in each log. */
@@ -265,7 +269,7 @@ public final class FeedService implements ShardService {
     }
 
     private boolean tryFinishReplay(Subscription subscription, long replayId, AccountFilter accounts, MergedPage page) {
-        MergedPage lastPage = history.extendToEnd(page, accounts);
+        MergedPage lastPage = pageReader.extendToEnd(page, accounts);
         if (lastPage != null) {
             subscription.getFilter().addAll(accounts);
             subscription.addReplayPage(replayId, lastPage, true);

@@ -57,9 +57,10 @@ final class HistoryPageRead {
     }
 
     private void readPage(Cursor start) {
+        PageReader pageReader = new PageReader(step.shard(), history);
         HistoryQuery filter =
-                history.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
-        history.readPage(start, filter, stable ? frontier : Long.MAX_VALUE, page -> {
+                pageReader.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
+        pageReader.readPage(start, filter, stable ? frontier : Long.MAX_VALUE, page -> {
             if (page.failure() == Reason.NONE) {
                 sendPage(page.truncate(maxEventCount));
             } else {

@@ -108,14 +108,17 @@ final class RequestStatusRead {
     }
 
     private void searchHistory(Cursor after, long minTimestamp) {
-        HistoryQuery filter = history.createFilter()
+        PageReader pageReader = new PageReader(step.shard(), history);
+        HistoryQuery filter = pageReader
+                .createFilter()
                 .withAccount(step.accountId())
                 .withInstrument(instrumentId)
                 .withMinTimestamp(minTimestamp);
-        history.readPage(
+        pageReader.readPage(
                 history.getStart().advanceTo(after), filter, this::createCondition, Long.MAX_VALUE, this::onPage);
     }
 
+    /** It runs on the thread that scans the log, so that the loop receives and decodes only the events of this request. */
     private Predicate<HistoryEvent> createCondition() {
         Event decoded = new Event();
         return stored -> EventCodec.decode(

@@ -67,10 +67,6 @@ public final class Topology {
         return nodeIdsBySite.get(site);
     }
 
-    public Topology withNodeIds(Collection<Integer> newNodeIds) {
-        return new Topology(siteCount, shardCount, replicaCount, newNodeIds);
-    }
-
     /**
      * Returns the voters of {@code group} when {@code site} is created with these nodes, the preferred leader first.
      * Consecutive shards start on consecutive nodes, which spreads replicas and leaders evenly. Every second pass over

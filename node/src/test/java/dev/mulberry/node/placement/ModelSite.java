@@ -56,7 +56,7 @@ final class ModelSite {
     }
 
     void setNodeCount(int nodeCount) {
-        topology = topology.withNodeIds(listNodeIds(nodeCount));
+        topology = new Topology(1, topology.getShardCount(), topology.getReplicaCount(), listNodeIds(nodeCount));
     }
 
     void setState(int nodeId, NodeState state) {

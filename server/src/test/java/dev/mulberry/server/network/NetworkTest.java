@@ -117,7 +117,7 @@ class NetworkTest {
         RecordingNode a1 = startNode("a1", 1);
         sendUntilReceived(a2, A2_CONTROL, a1, A1_CONTROL, "member");
 
-        a1.topology = cluster.topology().withNodeIds(List.of(1, 3));
+        a1.topology = new Topology(1, 8, 3, List.of(1, 3));
         assertThat(a2.disconnectedNodeIds.take()).isEqualTo(1);
         assertThat(countAnswerBytes(connect(a1.peerAddress, createIdentity(cluster, "a2"))))
                 .isZero();

@@ -39,6 +39,7 @@ public record Benchmark(
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
     private static final int WARM_UP_ORDERS_PER_SECOND = 10_000;
+    private static final LoadOptions WARM_UP_LOAD = LoadOptions.createDefault("warm-up");
 
     /** Marks a cluster directory as disposable, so that an output directory never overwrites a user's own cluster. */
     private static final String MARKER_FILE_NAME = "created-by-bench";
@@ -50,9 +51,9 @@ public record Benchmark(
         console.accept("Starting " + options.getNodeIds().size() + " nodes in " + options.directory());
         RunReport report;
         try (LocalCluster cluster = LocalCluster.start(options)) {
-            warmUpGenerator(
-                    options.siteCount(),
-                    !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty());
+            boolean hasGeneratorCpus =
+                    !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty();
+            warmUpGenerator(options.siteCount(), WARM_UP_LOAD.withForcePolling(hasGeneratorCpus));
             cluster.waitUntilReady(START_TIMEOUT);
             RunRecord record = recordLocalRun(new LocalTarget(cluster, options, faults, console));
             // The kernel takes seconds to free the nodes' memory, which the check need not wait for.
@@ -68,7 +69,7 @@ public record Benchmark(
 
     public RunReport runOnExistingCluster(ClusterConfiguration configuration) throws IOException, InterruptedException {
         Files.createDirectories(outputDirectory);
-        warmUpGenerator(configuration.topology().getSiteCount(), /* polling= */ false);
+        warmUpGenerator(configuration.topology().getSiteCount(), WARM_UP_LOAD);
         return writeResults(LoadRun.recordRun(() -> configuration, schedule.join(), load, console));
     }
 
@@ -84,7 +85,7 @@ public record Benchmark(
     }
 
     /** The measured cluster must see no traffic before the open, so the warm-up has a small cluster of its own. */
-    private void warmUpGenerator(int siteCount, boolean polling) throws IOException, InterruptedException {
+    private void warmUpGenerator(int siteCount, LoadOptions warmUpLoad) throws IOException, InterruptedException {
         if (!warmUp) {
             return;
         }
@@ -106,7 +107,8 @@ public record Benchmark(
         try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(START_TIMEOUT);
             LocalTarget target = new LocalTarget(cluster, options, FaultSchedule.EMPTY, console);
-            LoadRun.runWarmUp(target, Schedule.generate(workload), polling);
+            LoadRun.recordRun(target, Schedule.generate(workload), warmUpLoad, _ -> {})
+                    .close();
         }
         IoUtil.delete(options.directory().toFile(), /* ignoreFailures= */ false);
     }

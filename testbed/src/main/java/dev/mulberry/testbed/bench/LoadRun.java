@@ -82,21 +82,11 @@ final class LoadRun {
     static RunRecord recordRun(BenchmarkTarget target, Schedule schedule, LoadOptions options, Consumer<String> console)
             throws IOException, InterruptedException {
         try (Operator operator = new Operator(target.getConfiguration())) {
-            return new LoadRun(target, schedule, options, console, operator).runPhases(/* polling= */ false);
+            return new LoadRun(target, schedule, options, console, operator).runPhases();
         }
     }
 
-    /** Runs a schedule only to compile the generator's code, with the way of waiting that the measured run will use. */
-    static void runWarmUp(BenchmarkTarget target, Schedule schedule, boolean polling)
-            throws IOException, InterruptedException {
-        try (Operator operator = new Operator(target.getConfiguration())) {
-            new LoadRun(target, schedule, LoadOptions.createDefault("warm-up"), _ -> {}, operator)
-                    .runPhases(polling)
-                    .close();
-        }
-    }
-
-    private RunRecord runPhases(boolean polling) throws IOException, InterruptedException {
+    private RunRecord runPhases() throws IOException, InterruptedException {
         VenueMapping mapping = provisionVenue();
         LoadGenerator generator = new LoadGenerator(target.getConfiguration(), schedule, mapping);
         RunClock clock;
@@ -107,7 +97,7 @@ final class LoadRun {
             ElectionCounter electionCounter = new ElectionCounter(operator);
             List<Integer> allCpus = CpuAffinity.getCurrentCpus();
             leaveCpusOfNodes(generator);
-            if (polling) {
+            if (options.forcePolling()) {
                 generator.enablePolling();
             }
             clock = createClock();

@@ -41,15 +41,16 @@ public final class RunReport {
     /** Writes {@code report.json}, {@code report.html} and any {@code fills.csv}. The record must still be open. */
     public void writeFiles(Path outputDirectory) throws IOException {
         Files.createDirectories(outputDirectory);
-        Files.writeString(outputDirectory.resolve("report.json"), json.toPrettyString() + "\n");
+        Files.writeString(outputDirectory.resolve("report.json"), formatJson());
         Files.writeString(outputDirectory.resolve(PAGE_NAME), renderPage());
         if (fills != null) {
             FillsFile.writeFills(schedule, fills, outputDirectory.resolve("fills.csv"));
         }
     }
 
-    public JsonNode getJson() {
-        return json;
+    /** Returns the contents of {@code report.json}. */
+    public String formatJson() {
+        return json.toPrettyString() + "\n";
     }
 
     public boolean hasViolations() {

@@ -6,6 +6,7 @@ import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
@@ -31,7 +32,6 @@ import java.util.stream.IntStream;
 public final class HistoryReader {
     private static final int EVENTS_PER_RANGE = 50_000;
     private static final int MAX_WORKER_COUNT = 24;
-    private static final long LOGICAL_COUNTER_MASK = 0xFFFF;
     private static final JsonFactory JSON = new JsonFactory();
 
     /** The events of one origin log after {@code after} and up to {@code last}. */
@@ -127,7 +127,7 @@ public final class HistoryReader {
     }
 
     private void readEvent(HistoryPage.Event event, ResponseLog fills) throws IOException {
-        maxLogicalCounter.accumulate(event.timestamp() & LOGICAL_COUNTER_MASK);
+        maxLogicalCounter.accumulate(HybridTimestamp.getLogicalCounter(event.timestamp()));
         if (event.type().equals("FILL")) {
             fills.appendResponse(parseEvent(event));
         } else if (event.type().equals("TRANSFER") || event.type().equals("RELEASE")) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.record.RecordFiles;
@@ -37,14 +38,15 @@ class BenchmarkTest {
     void answersEveryRequestThroughAPartitionAndChecksTheSameFromItsRecord() throws IOException, InterruptedException {
         RunReport report = runBenchmark();
 
-        JsonNode json = report.getJson();
+        JsonNode json = new ObjectMapper()
+                .readTree(outputDirectory.resolve("report.json").toFile());
         assertThat(report.hasViolations()).as(report.formatSummary()).isFalse();
         assertThat(json.get("unanswered_count").asLong()).isZero();
         assertThat(json.get("filled_order_count").asLong()).isPositive();
         assertThat(json.get("history_digests")).hasSize(3).containsOnly(json.at("/history_digests/a"));
         try (RunRecord record = RecordFiles.readRecord(List.of(outputDirectory))) {
-            assertThat(RunReport.create(record, /* keepFills= */ false).getJson())
-                    .isEqualTo(json);
+            assertThat(RunReport.create(record, /* keepFills= */ false).formatJson())
+                    .isEqualTo(report.formatJson());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.report.RunReport;
 import java.io.IOException;
@@ -82,7 +83,8 @@ class RecordFilesTest {
 
     private JsonNode checkDirectory() throws IOException {
         try (RunRecord record = RecordFiles.readRecord(List.of(directory))) {
-            return RunReport.create(record, /* keepFills= */ false).getJson();
+            return new ObjectMapper()
+                    .readTree(RunReport.create(record, /* keepFills= */ false).formatJson());
         }
     }
 }
