@@ -40,5 +40,7 @@ not exist. The engine now tells that a posting's cancel is still pending, and a 
 - A status query started at the request's first local event, and missed an earlier cancel at another site. Only the local
   log is now skipped, and only for an order that ran.
 - The stable history ended at the engine's frontier, and so included local fills that no other site held yet. It now ends
-  before the first unconfirmed one. Applying that to acknowledgements too would keep an idle venue's last trades out.
+  before the first unconfirmed one. Acknowledgements were first exempt, because nothing acknowledges an idle venue's last ones.
+  But a lost site's export could then hold void events, and no survivor could continue it. A leader now takes their confirmation
+  from the peers' heartbeats. It logs that index, since a new leader at a cut-off site would otherwise show a shorter stable history.
 - After retention, each origin log started at its own boundary, which left gaps. The simulator found that.

@@ -161,4 +161,9 @@
   <sbe:message name="ProxyJoinVoteCommand" id="18">
     <field name="site" id="1" type="uint8"/>
   </sbe:message>
+
+  <!-- Another site has committed this site's log through index. It causes no event, so release 0.3.0 may skip it. -->
+  <sbe:message name="ConfirmationCommand" id="19">
+    <field name="index" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import dev.mulberry.engine.command.AmendCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
+import dev.mulberry.engine.command.ConfirmationCommandEncoder;
 import dev.mulberry.engine.command.ControlVersionCommandEncoder;
 import dev.mulberry.engine.command.DisableAccountCommandEncoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandEncoder;
@@ -245,6 +246,13 @@ public final class CommandWriter {
         return new ProxyJoinVoteCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .site((short) site)
+                .limit();
+    }
+
+    public int writeConfirmation(long index) {
+        return new ConfirmationCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .index(index)
                 .limit();
     }
 

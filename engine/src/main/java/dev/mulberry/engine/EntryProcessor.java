@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.ConfirmationCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
@@ -45,6 +46,7 @@ final class EntryProcessor {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final EntryHeaderDecoder entryHeader = new EntryHeaderDecoder();
     private final MassCancelCommandDecoder massCancel = new MassCancelCommandDecoder();
+    private final ConfirmationCommandDecoder confirmation = new ConfirmationCommandDecoder();
     private final ShardState state;
     private final EngineListener listener;
     private final EventLog log;
@@ -145,6 +147,14 @@ final class EntryProcessor {
             }
             return;
         }
+        if (templateId == ConfirmationCommandDecoder.TEMPLATE_ID) {
+            // It runs no due work, so that a replica that skips it logs the same events.
+            state.logs()
+                    .raiseConfirmedIndex(confirmation
+                            .wrapAndApplyHeader(entry, offset, header)
+                            .index());
+            return;
+        }
         finishImports();
         if (applyRequest(templateId, entry, offset)) {
             runSteps();
@@ -233,6 +243,7 @@ final class EntryProcessor {
             case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;
             case JoinSiteCommandDecoder.TEMPLATE_ID -> JoinSiteCommandDecoder.BLOCK_LENGTH;
             case ProxyJoinVoteCommandDecoder.TEMPLATE_ID -> ProxyJoinVoteCommandDecoder.BLOCK_LENGTH;
+            case ConfirmationCommandDecoder.TEMPLATE_ID -> ConfirmationCommandDecoder.BLOCK_LENGTH;
             default -> Integer.MAX_VALUE;
         };
     }

@@ -135,7 +135,7 @@ final class Parker {
         // The head of an empty queue is NO_ROW, whose book and time both read as 0.
         int firstBook = reviewQueue.getInt(reviewQueue.getHead(), 0);
         long dueNanos = reviewNanos.get(firstBook, 0);
-        long oneIfEmpty = 1 - Long.signum(dueNanos);
+        long oneIfEmpty = 1L - Long.signum(dueNanos);
         nextReviewNanos.set(dueNanos + oneIfEmpty * Long.MAX_VALUE);
     }
 

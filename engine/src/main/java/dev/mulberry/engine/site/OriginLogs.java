@@ -6,6 +6,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
@@ -20,8 +21,12 @@ public final class OriginLogs {
     private final SmallTable table;
     private final int localSite;
 
+    /** From the peers' heartbeats. No event acknowledges the last IMPORTED events of an idle venue. */
+    private final Scalar reportedConfirmedIndex;
+
     public OriginLogs(StateStore store, int localSite) {
         table = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
+        reportedConfirmedIndex = store.createTrailingScalar();
         this.localSite = localSite;
     }
 
@@ -45,9 +50,14 @@ public final class OriginLogs {
         if (origin != localSite) {
             return getLastIndex(origin);
         }
-        return Math.max(
+        long acknowledgedIndex = Math.max(
                 getImportedIndex(Sites.getFirstPeer(origin), origin),
                 getImportedIndex(Sites.getSecondPeer(origin), origin));
+        return Math.max(acknowledgedIndex, reportedConfirmedIndex.get());
+    }
+
+    public void raiseConfirmedIndex(long index) {
+        reportedConfirmedIndex.set(Math.clamp(index, reportedConfirmedIndex.get(), getLastIndex(localSite)));
     }
 
     /** Returns the set of sites that are known to have applied an event, this one included. */

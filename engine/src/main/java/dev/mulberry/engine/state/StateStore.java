@@ -40,7 +40,10 @@ public final class StateStore {
         return scalars.getLast();
     }
 
-    /** Creates a scalar that needs no new format: a release without it ignores it, and its snapshots give it the value 0. */
+    /**
+     * Creates a scalar that needs no new format, if it is created after those of earlier releases. A release without it ignores
+     * it, and that release's snapshots give it the value 0.
+     */
     public Scalar createTrailingScalar() {
         trailingScalars.add(new Scalar());
         return trailingScalars.getLast();

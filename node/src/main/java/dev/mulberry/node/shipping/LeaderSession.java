@@ -1,5 +1,6 @@
 package dev.mulberry.node.shipping;
 
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
@@ -22,6 +23,7 @@ final class LeaderSession {
 
     private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact) {}
 
+    private final CommandWriter commands = new CommandWriter();
     private final Shard shard;
     private final ShippingSender sender;
     private final RollbackCheck rollbackCheck;
@@ -150,10 +152,27 @@ final class LeaderSession {
                         peer.link, links.getThirdSiteLink(peer.link.getSite()).getSite());
                 peer.contact.proposeChanges(nowNanos);
             }
+            proposeConfirmation();
             checkProposedBytes = shard.getProposedBytes();
         }
         statusTable.publishStatuses(
                 shard.getShardId(), List.of(createStatus(peers[0], nowNanos), createStatus(peers[1], nowNanos)));
+    }
+
+    /** The stable history ends at the confirmed index. It is logged, so that the next leader does not show less. */
+    private void proposeConfirmation() {
+        int localSite = shard.getNodeContext().getSite();
+        long index = 0;
+        for (Peer peer : peers) {
+            if (rollbackCheck.hasPassed() && rollbackCheck.hasValidAnswer(peer.link)) {
+                index = Math.max(index, peer.link.getView(localSite).log().committedIndex());
+            }
+        }
+        if (index > shard.getEngine().getConfirmedIndex(localSite)
+                && index <= shard.getEngine().getLastIndex(localSite)) {
+            int length = commands.writeConfirmation(index);
+            shard.propose(commands.getBuffer(), 0, length);
+        }
     }
 
     /** Until the other site's leader answers, every node of that site gets the heartbeat, and followers ignore it. */

@@ -81,7 +81,7 @@ final class RollbackCheck {
     }
 
     /** Returns whether the other site has answered this leadership, and takes it for the active incarnation. */
-    private boolean hasValidAnswer(SiteLink link) {
+    boolean hasValidAnswer(SiteLink link) {
         ShardEngine engine = shard.getEngine();
         SiteProgress view = link.getView(localSite);
         return link.hasAnswered()
