@@ -46,7 +46,7 @@ abstract class RequestCommand extends SessionCommand {
                 requestId != null ? requestId : session.nextRequestId(),
                 session.findInstrument(symbol).join());
         RequestHandle handle = session.submit(request);
-        Outcome firstAnswer = handle.getFirstAnswer()
+        handle.getFirstAnswer()
                 .exceptionally(failure -> {
                     throw new IllegalStateException(
                             failure.getMessage() + "; repeat the command at this site with --request-id "
@@ -59,21 +59,33 @@ abstract class RequestCommand extends SessionCommand {
                 .completeOnTimeout(false, waitSeconds, TimeUnit.SECONDS)
                 .join();
         // With one site the confirmation fails at the first fill, which can precede the order's last report.
-        Outcome outcome = session.getLogon().siteCount() == 1
-                ? handle.getOutcome().join()
-                : handle.getOutcome().getNow(firstAnswer);
-        if (outcome.isRejected()) {
-            throw new MulberryException(
-                    outcome.reason(),
-                    outcome.detail().isEmpty()
-                            ? "request " + request.requestId() + " changed nothing"
-                            : outcome.detail());
+        boolean isFinal =
+                session.getLogon().siteCount() == 1 || handle.getOutcome().isDone();
+        if (isFinal) {
+            requireNotRejected(handle.getOutcome().join());
         }
-        printTable(tabulateReports(outcome.reports(), confirmed));
-        if (!handle.getOutcome().isDone()) {
+        printTable(tabulateReports(handle.getReports(), confirmed));
+        if (!isFinal) {
             printNote("The request is accepted at this site and becomes final when the other sites answer.");
         }
         return ExitCode.OK;
+    }
+
+    /** A rejection without a report concerns only this copy of the request. An earlier command may have run the same id. */
+    private void requireNotRejected(Outcome outcome) {
+        if (!outcome.isRejected()) {
+            return;
+        }
+        String name = "request " + outcome.request().requestId();
+        MulberryException rejection = new MulberryException(
+                outcome.reason(), outcome.detail().isEmpty() ? name + " changed nothing" : outcome.detail());
+        if (requestId != null && outcome.reports().isEmpty() && outcome.reason() != Reason.REQUEST_ID_REUSED) {
+            throw new MulberryException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "if " + name + " was sent before, it may have run; this attempt was refused with "
+                            + rejection.getMessage());
+        }
+        throw rejection;
     }
 
     private static Table tabulateReports(List<Report> reports, boolean confirmed) {

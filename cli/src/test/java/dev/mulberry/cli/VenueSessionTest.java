@@ -92,6 +92,17 @@ class VenueSessionTest {
     }
 
     @Test
+    void aRefusedRepeatDoesNotClaimThatTheRequestChangedNothing() throws IOException {
+        runSuccessfully("accounts load " + writeFile("pension.csv", "account,role,secret\npension,trader," + SECRET));
+        String order =
+                "order LIMITED --side buy --price 1 --quantity 10 --request-id 7" + asTrader.replace("fund", "pension");
+        runSuccessfully(order);
+        runSuccessfully("accounts limit pension --max-quantity 9");
+
+        assertFails(order, "OUTCOME_UNKNOWN");
+    }
+
+    @Test
     void aHaltLastsUntilItsResume() {
         String post = "post HALTED --side buy --price 1 --quantity 1" + asDealer;
         runSuccessfully("halt HALTED");

@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestHandle {
     private final Request request;
-    private final List<Report> reports = new ArrayList<>();
+    private final List<Report> reports = Collections.synchronizedList(new ArrayList<>());
     private final CompletableFuture<Outcome> firstAnswer = new CompletableFuture<>();
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> confirmation = new CompletableFuture<>();
@@ -32,6 +33,11 @@ public final class RequestHandle {
 
     public Request getRequest() {
         return request;
+    }
+
+    /** Returns the reports that have arrived so far, up to the outcome. */
+    public List<Report> getReports() {
+        return List.copyOf(reports);
     }
 
     /** Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. */

@@ -25,12 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the futures of {@link Session#submit} from the session's events, and passes each event on to the
- * application's listener. Confined to the event loop, except for {@link #getLogon}.
+ * application's listener. Confined to the event loop, except for {@link #getLogon} and {@link #getRequestIds}.
  */
 final class RequestTracker implements SessionListener {
     private record UnconfirmedFill(long position, RequestHandle handle) {}
 
     private final SessionListener delegate;
+    private final RequestIds requestIds = new RequestIds();
     private final Long2ObjectHashMap<RequestHandle> handlesById = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Queue<UnconfirmedFill>> fillsByLog = new Long2ObjectHashMap<>();
     private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
@@ -42,6 +43,10 @@ final class RequestTracker implements SessionListener {
 
     LogonDetails getLogon() {
         return Objects.requireNonNull(logon);
+    }
+
+    RequestIds getRequestIds() {
+        return requestIds;
     }
 
     /** Returns a future for the next logon, which fails if the session closes first. */
@@ -84,6 +89,9 @@ final class RequestTracker implements SessionListener {
 
     @Override
     public void onEncodedReport(ExecutionReportDecoder report) {
+        if (report.accountId() == getLogon().accountId()) {
+            requestIds.recordReportedId(report.requestId());
+        }
         try {
             delegate.onEncodedReport(report);
         } finally {

@@ -19,15 +19,12 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -39,9 +36,6 @@ import java.util.function.Consumer;
  * the session's event loop, which must never be blocked, and fail with a {@link MulberryException}.
  */
 public final class Session implements AutoCloseable {
-    /** Shared, so that two sessions of one account in this process never draw the same id. */
-    private static final AtomicLong LAST_REQUEST_ID = new AtomicLong();
-
     private final SessionDriver driver;
     private final RequestTracker tracker;
     private final InstrumentDirectory directory;
@@ -72,11 +66,11 @@ public final class Session implements AutoCloseable {
 
     /**
      * Returns an id above all earlier ones. It follows the wall clock in microseconds, so ids also rise across restarts.
+     * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.
      */
     public long nextRequestId() {
-        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        return LAST_REQUEST_ID.accumulateAndGet(nowMicros, (last, now) -> Math.max(last + 1, now));
+        return tracker.getRequestIds().generateId();
     }
 
     /** Sends {@code request} and returns futures for its answers, which the listener receives as well. */

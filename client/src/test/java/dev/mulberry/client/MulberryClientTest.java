@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.ConfirmationEncoder;
@@ -80,6 +81,37 @@ class MulberryClientTest {
         assertThat(handle.getConfirmation()).isNotDone();
         session.send(Order.buy(2, BOND, 100, 10));
         assertThat(handle.getConfirmation().get().getFills()).hasSize(2);
+    }
+
+    @Test
+    void aHandleHasTheFillsThatPrecedeItsOutcome() throws Exception {
+        Session session = connect(SessionListener.NONE, (order, writer) -> {
+            if (order.requestId() == 2) {
+                writeReport(writer, 1, 1, ReportType.QUEUED, false);
+                writeReport(writer, 1, 2, ReportType.FILL, false);
+                writeReport(writer, 2, 3, ReportType.FILL, true);
+            }
+        });
+        RequestHandle handle = session.submit(Order.buy(1, BOND, 100, 10));
+        session.submit(Order.buy(2, BOND, 100, 5)).getOutcome().get();
+
+        assertThat(handle.getReports()).map(Report::type).containsExactly(ReportType.QUEUED, ReportType.FILL);
+    }
+
+    @Test
+    void requestIdsExceedThoseOfAProcessWithAFasterClockButNotArbitraryOnes() throws Exception {
+        AtomicLong fasterId = new AtomicLong();
+        Session session = connect(SessionListener.NONE, (order, writer) -> {
+            fasterId.set(order.requestId() + 3_000_000);
+            writeReport(writer, fasterId.get(), 1, ReportType.POSTED, true);
+            writeReport(writer, Long.MAX_VALUE / 2, 2, ReportType.POSTED, true);
+            writeReport(writer, order.requestId(), 3, ReportType.FILL, true);
+        });
+        session.submit(Order.buy(session.nextRequestId(), BOND, 100, 5))
+                .getOutcome()
+                .get();
+
+        assertThat(session.nextRequestId()).isStrictlyBetween(fasterId.get(), Long.MAX_VALUE / 2);
     }
 
     @Test

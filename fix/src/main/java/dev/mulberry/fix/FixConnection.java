@@ -149,10 +149,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             return;
         }
         VenueBridge created = new VenueBridge(
-                context,
-                request.createVenueOptions().withResumeToken(context.readResumeToken(id)),
-                reportSteps,
-                this::logOut);
+                context, request.createVenueOptions(), context.readResumePoint(id), reportSteps, this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);
     }

@@ -1,7 +1,6 @@
 package dev.mulberry.fix;
 
 import dev.mulberry.client.MulberryClient;
-import dev.mulberry.client.session.ResumeToken;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import quickfix.SessionID;
@@ -25,9 +24,9 @@ record GatewayContext(
     }
 
     /** Keeps nothing in memory, because the client is not authenticated yet. */
-    ResumeToken readResumeToken(SessionID id) {
+    SessionStore.ResumePoint readResumePoint(SessionID id) {
         return sessionStores
                 .getOrDefault(id, new SessionStore(store, id.toString()))
-                .readResumeToken();
+                .readResumePoint();
     }
 }

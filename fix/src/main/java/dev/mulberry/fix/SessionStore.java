@@ -24,7 +24,13 @@ final class SessionStore implements MessageStore {
     private static final String RESET_MILLIS = "reset_millis";
     private static final String FIRST_LOGON_MILLIS = "first_logon_millis";
     private static final String RESUME_TOKEN = "resume_token";
-    private static final long CLOCK_MARGIN_MILLIS = 1000;
+    private static final String REPLAYED_SHARDS = "replayed_shards";
+
+    /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
+    private static final long CLOCK_MARGIN_MILLIS = 121_000;
+
+    /** Where a report stream starts. The shards in {@code replayedShardMask} start at the beginning of their history. */
+    record ResumePoint(ResumeToken token, long replayedShardMask) {}
 
     private record SentMessage(int sequence, String text) {}
 
@@ -52,26 +58,33 @@ final class SessionStore implements MessageStore {
      * Returns where to resume. A token is saved only now and then: {@link #recordReport} drops what it repeats, and the venue
      * must be told of the later reports, or it would not announce their loss.
      */
-    ResumeToken readResumeToken() {
+    ResumePoint readResumePoint() {
         return readProperty(RESUME_TOKEN)
-                .map(text -> ResumeToken.parse(text)
-                        .withUnstartedShardsReplayed()
-                        .withUnconfirmedEvents(listLastReportedEvents()))
-                .orElse(ResumeToken.PRESENT);
+                .map(ResumeToken::parse)
+                .map(token -> new ResumePoint(
+                        token.withUnstartedShardsReplayed().withUnconfirmedEvents(listLastReportedEvents()),
+                        ~token.getStartedShardMask()))
+                .orElse(new ResumePoint(ResumeToken.PRESENT, 0));
     }
 
     /** Gives a new session a token, so that no later logon starts at the present and skips a fill. */
-    void recordLogon() {
+    void recordLogon(ResumePoint resumePoint) {
         if (readProperty(RESUME_TOKEN).isEmpty()) {
             saveResumeToken(ResumeToken.PRESENT);
             writeNumber(FIRST_LOGON_MILLIS, System.currentTimeMillis());
         }
+        writeNumber(REPLAYED_SHARDS, readNumber(REPLAYED_SHARDS, 0) | resumePoint.replayedShardMask());
     }
 
-    /** Returns whether {@code report} is old history, which that first token replays. */
+    /**
+     * Returns whether {@code report} is old history. That arrives only if the first connection ended before a shard's start
+     * position was saved. This clock is unchecked, so the margin admits some earlier fills rather than dropping a later one.
+     */
     boolean precedesFirstLogon(Report report) {
-        return TimeUnit.NANOSECONDS.toMillis(report.timestamp())
-                < readNumber(FIRST_LOGON_MILLIS, 0) - CLOCK_MARGIN_MILLIS;
+        return Protocol.hasShard(
+                        readNumber(REPLAYED_SHARDS, 0), report.eventId().shard())
+                && TimeUnit.NANOSECONDS.toMillis(report.timestamp())
+                        < readNumber(FIRST_LOGON_MILLIS, 0) - CLOCK_MARGIN_MILLIS;
     }
 
     void saveResumeToken(ResumeToken token) {

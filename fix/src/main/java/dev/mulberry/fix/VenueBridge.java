@@ -28,18 +28,26 @@ final class VenueBridge implements SessionListener {
     private record Translators(SessionStore store, RequestTranslator requests, ReportTranslator reports) {}
 
     private final GatewayContext context;
+    private final SessionStore.ResumePoint resumePoint;
     private final StepQueue steps;
 
     private final Consumer<String> logoutAction;
     private final CompletableFuture<Session> venueSession;
     private @Nullable Translators translators;
 
-    VenueBridge(GatewayContext context, SessionOptions options, StepQueue steps, Consumer<String> logoutAction) {
+    VenueBridge(
+            GatewayContext context,
+            SessionOptions options,
+            SessionStore.ResumePoint resumePoint,
+            StepQueue steps,
+            Consumer<String> logoutAction) {
 
         this.context = context;
+        this.resumePoint = resumePoint;
         this.steps = steps;
         this.logoutAction = logoutAction;
-        this.venueSession = context.client().connect(context.settings().siteAddresses(), options, this);
+        this.venueSession = context.client()
+                .connect(context.settings().siteAddresses(), options.withResumeToken(resumePoint.token()), this);
     }
 
     /** Returns the logon at the venue, which is what authenticates the FIX client. */
@@ -53,7 +61,7 @@ final class VenueBridge implements SessionListener {
         VenueRequests venue = new VenueRequests(venueSession.join(), orders, context.commit());
         translators = new Translators(
                 store, new RequestTranslator(orders, venue, output), new ReportTranslator(orders, venue, output));
-        store.recordLogon();
+        store.recordLogon(resumePoint);
         orders.deleteExpiredRows();
         for (FixRequest amend : venue.resumeOpenRequests()) {
             CompletableFuture<Boolean> executed = venue.queryWasExecuted(amend);

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.io.IOException;
@@ -13,6 +17,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +63,23 @@ class StoreTest {
                 }
                 session.reset();
             }
+        }
+    }
+
+    /** To a gateway whose clock is fast, every new fill looks old. */
+    @Test
+    void takesAFillForOldHistoryOnlyInAReplayFromTheBeginning() throws IOException {
+        try (Store store = new Store(directory)) {
+            SessionStore session = new SessionStore(store, SESSION);
+            session.recordLogon(session.readResumePoint());
+            assertThat(session.precedesFirstLogon(createReport(Duration.ofHours(1))))
+                    .isFalse();
+
+            session.recordLogon(session.readResumePoint());
+            assertThat(session.precedesFirstLogon(createReport(Duration.ofHours(1))))
+                    .isTrue();
+            assertThat(session.precedesFirstLogon(createReport(Duration.ofSeconds(119))))
+                    .isFalse();
         }
     }
 
@@ -194,6 +217,18 @@ class StoreTest {
         long id = random.nextLong(1, lastId + 2);
         assertThat(orders.findOrder("id-" + id).map(FixOrder::canFill))
                 .isEqualTo(id > lastId ? Optional.empty() : Optional.of(openIds.contains(id)));
+    }
+
+    private static Report createReport(Duration age) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+        new ExecutionReportEncoder()
+                .wrap(buffer, 0)
+                .reportType(ReportType.FILL)
+                .side(Side.BUY)
+                .timestamp(
+                        Duration.ofMillis(System.currentTimeMillis()).minus(age).toNanos());
+        return Report.copyOf(
+                new ExecutionReportDecoder().wrap(buffer, 0, buffer.capacity(), ExecutionReportDecoder.SCHEMA_VERSION));
     }
 
     private FixRequest createRequest() {

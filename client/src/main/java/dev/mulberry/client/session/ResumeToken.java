@@ -55,6 +55,11 @@ public final class ResumeToken {
         return new ResumeToken(coveredShardMask, startedShardMask, positions);
     }
 
+    /** Returns one bit for each shard whose stream had started when this token was taken. */
+    public long getStartedShardMask() {
+        return startedShardMask;
+    }
+
     /**
      * Returns a token that replays the whole history of each shard whose stream had not started when this one was taken.
      * Use it if requests were sent after the token was stored: such a shard would otherwise start at the present.
