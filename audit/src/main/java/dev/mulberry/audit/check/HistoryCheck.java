@@ -12,7 +12,6 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -68,16 +67,13 @@ final class HistoryCheck {
     private void checkRead(HistoryRead read) {
         Rule rule = read.complete() ? Rule.SITES_CONVERGE : Rule.STABLE_HISTORY_IS_APPEND_ONLY;
         int eventCount = read.eventHashes().size();
-        List<HistoryEvent> expectedEvents = shard.history().stream()
-                .filter(event -> read.includesEvent(event.eventId(), event.type()))
-                .toList();
-        int expectedCount = expectedEvents.size();
+        int expectedCount = shard.history().size();
         findings.verifyRule(
                 rule,
                 read.complete() ? eventCount == expectedCount : eventCount <= expectedCount,
                 () -> "site " + read.site() + " served " + eventCount + " events, expected " + expectedCount);
         for (int index = 0; index < Math.min(eventCount, expectedCount); index++) {
-            HistoryEvent expected = expectedEvents.get(index);
+            HistoryEvent expected = shard.history().get(index);
             findings.verifyRule(
                     rule,
                     read.eventHashes().get(index) == expected.hash(),

@@ -26,12 +26,7 @@ public record ShardRecord(
     public record SessionLog(int accountId, boolean subscribed, List<Observation> observations) {}
 
     /** The {@link HistoryEvent#hash} of each event that {@code site} served, during the run unless {@code complete}. */
-    public record HistoryRead(int site, boolean complete, List<Long> eventHashes) {
-        /** A read during the run omits its site's own acknowledgements, which are not promised to outlive that site. */
-        public boolean includesEvent(EventId eventId, String type) {
-            return complete || eventId.origin() != site || !type.equals("IMPORTED");
-        }
-    }
+    public record HistoryRead(int site, boolean complete, List<Long> eventHashes) {}
 
     /** Returns whether {@code eventId} lies beyond the cut-off of a retired site. */
     public boolean isVoid(EventId eventId) {

@@ -55,9 +55,7 @@ final class HistoryReader {
             try {
                 HistoryPage page =
                         readPage(site, shard, cursor).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-                page.events().stream()
-                        .filter(event -> read.includesEvent(event.eventId(), event.type()))
-                        .forEach(event -> read.eventHashes().add(HistoryEvent.computeHash(event)));
+                page.events().forEach(event -> read.eventHashes().add(HistoryEvent.computeHash(event)));
                 cursor = page.nextCursor();
                 if (page.endReached()) {
                     Thread.sleep(POLL_INTERVAL);
