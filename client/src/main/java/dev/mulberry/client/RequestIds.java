@@ -2,32 +2,43 @@ package dev.mulberry.client;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Generates a session's request ids: the wall clock in microseconds, raised above the ids in the account's reports. A cancel,
- * mass cancel or amend acts only on lower ids, and another process of the account may have a faster clock. Thread-safe.
+ * Generates a session's request ids from the wall clock in microseconds. A cancel, mass cancel or amend acts only on lower ids,
+ * and another process of the account may have a faster clock. So the clock gets an offset that keeps it ahead of the ids in
+ * the account's reports. Thread-safe.
  */
 final class RequestIds {
     /** An id further ahead is not from a clock. Following it would leave the ids of a restarted process behind. */
-    private static final long MAX_LEAD_MILLIS = 5_000;
+    private static final long MAX_LEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    /** Keeps two processes that follow the same report from drawing the same id. */
+    private static final long MAX_JITTER_MICROS = 100;
 
     /** Shared, so that two sessions of one account in this process never draw the same id. */
     private static final AtomicLong LAST_ID = new AtomicLong();
 
-    private final AtomicLong maxReportedId = new AtomicLong();
+    private volatile long offsetMicros;
 
     long generateId() {
-        long minId = Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), maxReportedId.get() + 1);
-        return LAST_ID.accumulateAndGet(minId, (last, min) -> Math.max(last + 1, min));
+        return LAST_ID.accumulateAndGet(readClockMicros() + offsetMicros, (last, now) -> Math.max(last + 1, now));
     }
 
     /** Only the session's event loop calls it. */
     void recordReportedId(long requestId) {
-        if (requestId > maxReportedId.getPlain()
-                && requestId < TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + MAX_LEAD_MILLIS)) {
-            maxReportedId.setRelease(requestId);
+        // These two tests spare nearly every report the precise clock, which allocates.
+        if (requestId > LAST_ID.get() && requestId >= TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())) {
+            long leadMicros = requestId - readClockMicros();
+            if (leadMicros >= offsetMicros && leadMicros < MAX_LEAD_MICROS) {
+                offsetMicros = leadMicros + ThreadLocalRandom.current().nextLong(1, MAX_JITTER_MICROS);
+            }
         }
+    }
+
+    private static long readClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

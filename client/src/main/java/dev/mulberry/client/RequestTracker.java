@@ -192,7 +192,10 @@ final class RequestTracker implements SessionListener {
 
     private void updateHandle(long requestId, Report report) {
         RequestHandle handle = handlesById.get(requestId);
-        if (handle == null || report.maker() || handle.getRequest() instanceof MassCancel) {
+        if (handle == null
+                || report.maker()
+                || handle.getRequest() instanceof MassCancel
+                || !handle.getRequest().coversInstrument(report.instrumentId())) {
             return;
         }
         if (report.isFill()) {

@@ -115,6 +115,17 @@ class MulberryClientTest {
     }
 
     @Test
+    void aReportOfAnotherInstrumentDoesNotAnswerARequestWithItsId() throws Exception {
+        Session session = connect(
+                SessionListener.NONE,
+                (order, writer) -> writeReport(writer, order.requestId(), order.requestId(), ReportType.FILL, true));
+        RequestHandle handle = session.submit(Order.buy(1, new Instrument(1, "OTHER", 0), 100, 5));
+        session.submit(Order.buy(2, BOND, 100, 5)).getOutcome().get();
+
+        assertThat(handle.getFirstAnswer()).isNotDone();
+    }
+
+    @Test
     void aFillLostWithItsSiteFailsTheConfirmation() throws Exception {
         Session session = connect(SessionListener.NONE, (order, writer) -> {
             writeReport(writer, order.requestId(), 9, ReportType.FILL, true);

@@ -14,6 +14,12 @@ public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
     @Nullable
     Instrument instrument();
 
+    /** Returns whether a report of {@code instrumentId} can answer this request. On another instrument its id is another request's. */
+    default boolean coversInstrument(int instrumentId) {
+        Instrument instrument = instrument();
+        return instrument == null || instrument.id() == instrumentId;
+    }
+
     /** Returns whether any site may execute this request. Every other request belongs to the site it first went to. */
     default boolean isCancel() {
         return this instanceof Cancel || this instanceof MassCancel;

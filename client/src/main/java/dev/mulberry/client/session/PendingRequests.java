@@ -139,6 +139,9 @@ final class PendingRequests {
         long requestId = report.requestId();
         boolean terminal = report.flags().terminal();
         Entry entry = entriesById.get(requestId);
+        if (entry != null && !entry.request.coversInstrument(report.instrumentId())) {
+            return false;
+        }
         // A report for a mass cancel comes from one shard and says nothing about the others.
         if (entry != null && !(entry.request instanceof MassCancel)) {
             entriesById.remove(requestId);

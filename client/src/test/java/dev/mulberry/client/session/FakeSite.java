@@ -129,6 +129,7 @@ final class FakeSite implements Connector {
                         .position(position)
                         .timestamp(position)
                         .requestId(requestId)
+                        .instrumentId(SessionFixture.BOND.id())
                         .reportType(ReportType.FILL)
                         .flags()
                         .terminal(true);
