@@ -51,7 +51,8 @@ final class AccountsCommand {
         if (Files.exists(file)) {
             throw new IllegalArgumentException(file + " exists and may hold secrets that are in use; name a new file");
         }
-        Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        DurableFiles.createDirectories(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()));
         DurableFiles.createPrivateFile(file, content);
     }
 

@@ -33,7 +33,7 @@ public final class DeploymentFiles {
         requested.requireSameShape(previous.topology());
         for (NodeConfiguration node : requested.nodes()) {
             if (previous.findNode(node.nodeId()).isEmpty()) {
-                Path directory = Files.createDirectories(getNodeDirectory(previous, node));
+                Path directory = DurableFiles.createDirectories(getNodeDirectory(previous, node));
                 Files.writeString(directory.resolve(ADDED_FILE_NAME), "This node joins a site that already exists.\n");
             }
         }
@@ -64,7 +64,7 @@ public final class DeploymentFiles {
     }
 
     private static void writeNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
-        Path directory = Files.createDirectories(getNodeDirectory(cluster, node));
+        Path directory = DurableFiles.createDirectories(getNodeDirectory(cluster, node));
         for (Path file : List.of(
                 cluster.file(),
                 cluster.getAuthorityCertificateFile(),
