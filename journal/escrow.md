@@ -55,3 +55,18 @@ Each condition for a final cancel is needed. With one removed, of 1,000 seeds:
 |---|---|
 | A home that holds no quota (it can issue more) | 82 |
 | A site that holds no quota but could reclaim a reserve | 14 |
+
+## Targets that a mass cancel overtakes
+
+A mass cancel walked only what was live, so a post with a lower id that was still being retried ran after it and stayed. A single cancel has a
+tombstone for that.
+
+| Option | Verdict |
+|---|---|
+| Raise the account's id floor | Also refuses other instruments' requests, and as `OUTCOME_UNKNOWN` |
+| A table of floors by account and instrument | Unbounded, and a new snapshot format |
+| **An entry in the request table, which raises the floor when it is evicted** | Chosen, from rules version 3. A request above the account's highest id looks nothing up |
+
+My first version remembered any id. `CommandFuzzTest` then showed that one mass cancel with a wild id barred its account at every site.
+
+The same entry catches a posting that another site accepted before it heard. That site cancels it too, unless it is lost first.

@@ -5,6 +5,8 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.Protocol;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Makes requests idempotent at this site. A request is named by (account, instrument, request id).
@@ -34,6 +36,12 @@ public final class RequestTable {
 
     private static final long FINGERPRINT_MASK = (1L << FINGERPRINT_BITS) - 1;
     private static final long TOMBSTONE = 0;
+
+    /** In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and instrument. */
+    private static final long MASS_CANCEL_KEY = 0;
+
+    /** 1,000 s for ids in microseconds. */
+    private static final long MAX_MASS_CANCEL_LEAD = 1_000_000_000;
 
     /** Entry times are shard time in units of about 1 s. */
     private static final int TIME_SHIFT = 30;
@@ -85,11 +93,42 @@ public final class RequestTable {
         accounts.set(accountId, HIGHEST_EVICTED_ID, Math.max(accounts.get(accountId, HIGHEST_EVICTED_ID), requestId));
     }
 
+    /**
+     * Keeps the postings and orders below {@code requestId} from ever running: by this entry, and then by the floor. It ignores
+     * an id far above both the clock and the account's other ids, which would bar the account for good.
+     */
+    public void addMassCancel(int accountId, long requestId, int instrumentId) {
+        long referenceId =
+                Math.max(TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()), accounts.get(accountId, HIGHEST_ID));
+        if (requestId - referenceId < MAX_MASS_CANCEL_LEAD && requestId > findMassCancelId(accountId, instrumentId)) {
+            raiseHighestId(accountId, requestId);
+            appendEntry(accountId, MASS_CANCEL_KEY, instrumentId, requestId);
+        }
+    }
+
+    /** Returns the id of a recent mass cancel that covers the posting or order {@code requestId}, or 0. */
+    public long findCoveringMassCancel(int accountId, long requestId, int instrumentId) {
+        if (requestId >= accounts.get(accountId, HIGHEST_ID)) {
+            return 0;
+        }
+        long massCancelId = Math.max(
+                findMassCancelId(accountId, instrumentId), findMassCancelId(accountId, Protocol.ALL_INSTRUMENTS));
+        return massCancelId > requestId ? massCancelId : 0;
+    }
+
     /** Keeps a request that has not run from ever running: first by this entry, and after its eviction by the floor. */
     void addTombstone(int accountId, long requestId, int instrumentId) {
         if (getStatus(accountId, requestId, instrumentId, 0) == Status.NEW) {
             appendEntry(accountId, requestId, instrumentId, TOMBSTONE);
         }
+    }
+
+    private long findMassCancelId(int accountId, int instrumentId) {
+        return entries.find(RequestRows.packIds(accountId, instrumentId), MASS_CANCEL_KEY);
+    }
+
+    private void raiseHighestId(int accountId, long requestId) {
+        accounts.set(accountId, HIGHEST_ID, Math.max(accounts.get(accountId, HIGHEST_ID), requestId));
     }
 
     private long findValue(int accountId, long requestId, int instrumentId) {
@@ -101,10 +140,13 @@ public final class RequestTable {
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
         for (int count = 0; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
-            raiseFloor(RequestRows.unpackAccountId(entries.getOldestFirstKey()), entries.getOldestSecondKey());
+            long oldestId = entries.getOldestSecondKey();
+            raiseFloor(
+                    RequestRows.unpackAccountId(entries.getOldestFirstKey()),
+                    oldestId == MASS_CANCEL_KEY ? entries.getOldestValue() - 1 : oldestId);
             entries.evictOldest();
         }
-        accounts.set(accountId, HIGHEST_ID, Math.max(accounts.get(accountId, HIGHEST_ID), requestId));
+        raiseHighestId(accountId, requestId);
         entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, (int)
                 (clock.getShardTimeNanos() >> TIME_SHIFT));
     }

@@ -76,13 +76,14 @@ public final class Lifecycle {
             request.reset(
                     event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId());
             cancelOrderOfRemoteRequest();
-        } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED
-                && !state.membership().isJoining()) {
+        } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED) {
             massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
         } else if (event.getType() == EventType.FENCE_VOTE && event.get(EventField.SITE) == state.getLocalSite()) {
             maintenance.awaitUsableReserve();
         } else if (event.getType() == EventType.SITE_JOINED || event.getType() == EventType.PROXY_JOIN_VOTE) {
             restartScans();
+        } else if (event.getType() == EventType.POSTED && origin != state.getLocalSite()) {
+            massCancels.onImportedPosting(origin, event);
         } else if (origin == state.getLocalSite()
                 && (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST))) {
             // A replacement must not run again what its predecessor ran.

@@ -2,6 +2,7 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
@@ -18,10 +19,15 @@ import dev.mulberry.protocol.Protocol;
  *
  * <p>The accepting site cancels every posting that it knows and its own orders. Each other site, when it imports the
  * event, cancels its own orders and any postings of its own that the first site did not know.
+ *
+ * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it arrives, and
+ * cancels such a posting when it imports it: the posting's own site may be lost before it hears.
  */
 final class MassCancels {
     /** The request id of a mass cancel that no client sent. It has no id limit, so it applies at one site only. */
     private static final long UNSOLICITED = Long.MAX_VALUE;
+
+    private static final int LATE_TARGET_RULES_VERSION = 3;
 
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int ACCOUNT_ID = LAYOUT.addLong();
@@ -32,6 +38,7 @@ final class MassCancels {
     private static final int UNVISITED_POSTINGS = LAYOUT.addLong();
     private static final int UNVISITED_ORDERS = LAYOUT.addLong();
 
+    private final ShardState state;
     private final Postings postings;
     private final WaitingOrders orders;
     private final EventLog log;
@@ -44,6 +51,7 @@ final class MassCancels {
     private final Request cancel = new Request();
 
     MassCancels(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+        this.state = state;
         postings = state.postings();
         this.orders = orders;
         this.log = log;
@@ -61,13 +69,32 @@ final class MassCancels {
     }
 
     void addJob(int origin, int accountId, long requestId, int instrumentId) {
-        if (postings.getAccountLists().getSize(accountId) > 0
-                || orders.getAccountLists().getSize(accountId) > 0) {
+        if (requestId != UNSOLICITED && state.controls().getRulesVersion() >= LATE_TARGET_RULES_VERSION) {
+            state.requests().addMassCancel(accountId, requestId, instrumentId);
+        }
+        boolean hasTargets = postings.getAccountLists().getSize(accountId) > 0
+                || orders.getAccountLists().getSize(accountId) > 0;
+        if (hasTargets && !state.membership().isJoining()) {
             int job = jobs.append(accountId);
             jobs.set(job, REQUEST_ID, requestId);
             jobs.set(job, INSTRUMENT_ID, instrumentId);
             jobs.set(job, ORIGIN, origin);
         }
+    }
+
+    void onImportedPosting(int origin, Event posted) {
+        long massCancelId = state.requests()
+                .findCoveringMassCancel(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
+        if (massCancelId == 0) {
+            return;
+        }
+        if (!log.canAppend()) {
+            addJob(localSite, posted.getAccountId(), massCancelId, posted.getInstrumentId());
+            return;
+        }
+        cancel.reset(posted.getAccountId(), massCancelId, posted.getInstrumentId(), posted.getRequestId());
+        cancels.cancelPosting(
+                cancel, postings.findAtSite(cancel.accountId, cancel.targetRequestId, cancel.instrumentId, origin));
     }
 
     boolean hasJob() {

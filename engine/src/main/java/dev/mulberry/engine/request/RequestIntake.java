@@ -209,6 +209,9 @@ public final class RequestIntake {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().startAmend(request);
+        } else if (state.requests().findCoveringMassCancel(request.accountId, request.requestId, request.instrumentId)
+                != 0) {
+            request.reject(log, Reason.TARGET_CLOSED);
         } else {
             Reason reason = rules.checkTerms(request);
             if (reason != Reason.NONE) {

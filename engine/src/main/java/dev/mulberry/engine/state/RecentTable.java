@@ -96,6 +96,10 @@ public final class RecentTable {
         return entries.get(getOldestRow(), SECOND_KEY);
     }
 
+    public long getOldestValue() {
+        return entries.get(getOldestRow(), VALUE);
+    }
+
     public int getOldestTime() {
         return entries.getInt(getOldestRow(), TIME);
     }

@@ -7,6 +7,8 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused. */
+/** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused or mass-cancelled. */
 final class RequestChecker {
     private static final class Execution {
         final TrackedRequest<?> tracked;
@@ -39,6 +41,7 @@ final class RequestChecker {
 
     private final Map<RequestKey, Execution> executions = new HashMap<>();
 
+    private final Map<Integer, List<CommittedEvent>> massCancelsByAccount = new HashMap<>();
     private final CommittedLogs logs;
 
     RequestChecker(CommittedLogs logs) {
@@ -70,6 +73,12 @@ final class RequestChecker {
         boolean isFirstEvent = event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST);
         if (isFirstEvent && event.getType() != EventType.ORDER_CANCELLED) {
             checkStart(getExecution(event.getAccountId(), event.getRequestId()), committed);
+            checkNotMassCancelled(committed);
+        }
+        if (event.getType() == EventType.MASS_CANCEL_ACCEPTED) {
+            massCancelsByAccount
+                    .computeIfAbsent(event.getAccountId(), _ -> new ArrayList<>())
+                    .add(committed);
         }
         if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
             checkOrderTerms(getExecution(event.getAccountId(), event.getRequestId()), committed);
@@ -87,6 +96,22 @@ final class RequestChecker {
                 behindNanos,
                 committed);
         execution.hasStarted = true;
+    }
+
+    /** A replacement site is exempt, because the mass cancel may have been lost with its predecessor. */
+    private void checkNotMassCancelled(CommittedEvent start) {
+        for (CommittedEvent massCancel :
+                massCancelsByAccount.getOrDefault(start.event().getAccountId(), List.of())) {
+            int instrumentId = massCancel.event().getInstrumentId();
+            boolean isSameLog = massCancel.id().shard() == start.id().shard()
+                    && massCancel.id().origin() == start.id().origin()
+                    && LogPosition.getIncarnation(start.id().position()) == 0;
+            boolean isCovered =
+                    start.event().getRequestId() < massCancel.event().getRequestId()
+                            && (instrumentId == Protocol.ALL_INSTRUMENTS
+                                    || instrumentId == start.event().getInstrumentId());
+            require(!(isSameLog && isCovered), "%s ran after %s", start, massCancel);
+        }
     }
 
     private void checkOrderTerms(Execution execution, CommittedEvent committed) {
