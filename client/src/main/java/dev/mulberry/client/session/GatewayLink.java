@@ -41,10 +41,9 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final int SILENT_INTERVALS_UNTIL_FAILURE = 2;
-    private static final long ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A read of this size shows that the session is behind its input, where an answer may already be waiting. */
-    private static final int BACKLOG_READ_BYTES = 8 * 1024;
+    /** Long enough for a session to read the reports that may be queued ahead of an answer. */
+    private static final long ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private final int nodeIndex;
     private final SessionOptions options;
@@ -203,7 +202,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     public void onBytes(DirectBuffer buffer, int offset, int length) {
         lastReceivedNanos = nanoClock.getAsLong();
         receivedBytes += length;
-        if (logon != null && (lastReceivedNanos < answerDeadlineNanos || length >= BACKLOG_READ_BYTES)) {
+        if (logon != null && lastReceivedNanos < answerDeadlineNanos) {
             endSilence();
         }
         try {

@@ -72,13 +72,13 @@ class FailoverTest extends SessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void leavesANodeThatSendsReportsButReceivesNoRequests(boolean standby) {
+    @CsvSource({"true,1", "false,1", "true,200"})
+    void leavesANodeThatSendsReportsButReceivesNoRequests(boolean standby, int fillsPerRead) {
         startSession(OPTIONS.withStandbyConnection(standby));
         site.getActive().inputStalled = true;
         sendRequest(new Cancel(2, BOND, 1));
 
-        sendFillsOfEarlierRequest(1, 800);
+        sendFillsOfEarlierRequest(fillsPerRead, 1_800);
 
         assertThat(site.getActive().requestIds).containsExactly(2L);
     }
@@ -99,7 +99,7 @@ class FailoverTest extends SessionFixture {
         site.getActive().inputStalled = true;
         sendOrder(2);
 
-        sendFillsOfEarlierRequest(100, 3_000);
+        sendFillsOfEarlierRequest(100, 1_500);
 
         assertThat(site.connections).hasSize(2).noneMatch(connection -> connection.closed);
     }

@@ -23,9 +23,6 @@ final class CommandQueue {
 
     static final Rejection UNAVAILABLE = new Rejection(Reason.UNAVAILABLE, "the shard's leader did not answer in time");
 
-    private static final String NO_LEADER_DETAIL =
-            "this node cannot reach the leader of a shard; repeat the cancel at another node";
-
     /** Limits what a loop can put into a leader's input queue, where an overflow would end the subscription. */
     private static final int WINDOW_SIZE = 4096;
 
@@ -49,6 +46,7 @@ final class CommandQueue {
     /** A ring indexed by command number. A command that was refused ahead of earlier ones leaves a null. */
     private final @Nullable PendingCommand[] inFlight;
 
+    private final OverdueCancels overdueCancels = new OverdueCancels();
     private final CommandEncoder encoder = new CommandEncoder();
     private final GatewayContext context;
     private final int shardId;
@@ -167,25 +165,20 @@ final class CommandQueue {
     void expireCommands(long nowNanos, boolean partlyCutOff) {
         if (nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
-            expireFrom(held, nowNanos, partlyCutOff);
-            expireFrom(unsent, nowNanos, partlyCutOff);
+            overdueCancels.beginScan(partlyCutOff);
+            expireFrom(held, nowNanos);
+            expireFrom(unsent, nowNanos);
         }
     }
 
-    /**
-     * A cancel waits for any length of time, and so does a command whose outcome only a leader can tell.
-     *
-     * @param partlyCutOff whether this loop reaches other leaders but not this shard's. Another node may reach it, and the other
-     *     shards' answers would keep a client from moving there by itself
-     */
-    private void expireFrom(ArrayDeque<PendingCommand> commands, long nowNanos, boolean partlyCutOff) {
+    /** A cancel waits for any length of time, and so does a command whose outcome only a leader can tell. */
+    private void expireFrom(ArrayDeque<PendingCommand> commands, long nowNanos) {
         for (int remainingCount = commands.size(); remainingCount > 0; remainingCount--) {
             PendingCommand command = commands.remove();
-            boolean timedOut = nowNanos - command.arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS;
-            if (command.cancel && timedOut && partlyCutOff) {
-                command.getSession().logOut(Reason.UNAVAILABLE, NO_LEADER_DETAIL);
-            }
-            if (command.cancel || command.transmitted || !timedOut) {
+            boolean overdue = nowNanos - command.arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS;
+            if (overdue && command.cancel && !overdueCancels.reviewCancel(command)) {
+                pool.releaseCommand(command);
+            } else if (!overdue || command.cancel || command.transmitted) {
                 commands.add(command);
             } else {
                 boolean caughtUp = progress.getCursor().covers(command.requiredCursor);

@@ -186,6 +186,10 @@ final class FakeLeader extends InMemoryLeader {
         return raftGroup;
     }
 
+    int getProposalCount() {
+        return proposals.size();
+    }
+
     @Override
     public void propose(DirectBuffer command, int offset, int length) {
         venue.meter.pauseCounting();

@@ -36,6 +36,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class FakeVenue implements TimeSource, Transport {
     static final int BUFFER_SCALE = 64;
     static final int SHARD_COUNT = 2;
+    static final int NO_SHARD = -1;
     static final int SITE_A = 0;
     static final int SITE_B = 1;
     static final int SITE_C = 2;
@@ -50,6 +51,10 @@ final class FakeVenue implements TimeSource, Transport {
     int deliveryIntervalMillis = 1;
 
     boolean shipping = true;
+
+    /** The shard whose leaders' messages are dropped. */
+    int silentShardId = NO_SHARD;
+
     UnaryOperator<byte[]> gatewayInputFilter = UnaryOperator.identity();
     UnaryOperator<byte[]> leaderInputFilter = UnaryOperator.identity();
 
@@ -221,6 +226,9 @@ final class FakeVenue implements TimeSource, Transport {
 
     private void deliverMessage(int source, int destination, DirectBuffer bytes) {
         int nodeId = Address.getNodeId(destination);
+        if (Address.getRole(source) == LoopRole.SHARD && Address.getIndex(source) == silentShardId) {
+            return;
+        }
         if (Address.getRole(destination) == LoopRole.GATEWAY && gatewaysByNodeId.containsKey(nodeId)) {
             GatewayLoop gateway = gatewaysByNodeId.get(nodeId);
             meter.measureCall(() -> gateway.onMessage(source, destination, bytes, 0, bytes.capacity()));
