@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ final class AuditRun implements AutoCloseable {
     private final @Nullable RetentionRecorder retention;
     private final Findings findings = new Findings();
     private final ObservationCounts counts = new ObservationCounts();
+    private final AtomicInteger readShardCount = new AtomicInteger();
     private @Nullable FixRecorder fix;
     private @Nullable ExportRecorder export;
     private Instant loadEnd = Instant.EPOCH;
@@ -129,6 +131,9 @@ final class AuditRun implements AutoCloseable {
     private void checkShard(int shard, List<Integer> liveSites, @Nullable ExportRecord exported)
             throws InterruptedException, ExecutionException {
         ShardRecord shardRecord = recorder.readShardRecord(shard, liveSites);
+        if (readShardCount.incrementAndGet() == recorder.getShardCount()) {
+            LOG.info("The history has been read, and the cluster is no longer needed");
+        }
         counts.addShard(shardRecord);
         findings.checkShard(shardRecord);
         if (fix != null) {

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Counts the checks of each rule as well as its violations, so that a vacuous pass is visible. Thread-safe. */
 public final class Findings {
@@ -40,12 +41,7 @@ public final class Findings {
         new HistoryCheck(shard, this).checkHistory(tracesById);
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
-        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-            SiteReplay.replayHistory(
-                    shard.history(),
-                    site,
-                    List.of(new PriorityCheck(site, shard.history(), this), new MassCancelCheck(site, this)));
-        }
+        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard.history()));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -109,6 +105,11 @@ public final class Findings {
         if (!satisfied && tally.violationCount().incrementAndGet() <= MAX_EXAMPLES_PER_RULE) {
             tally.examples().add(evidence.get());
         }
+    }
+
+    private void checkSiteEvents(int site, List<HistoryEvent> history) {
+        SiteReplay.replayHistory(
+                history, site, List.of(new PriorityCheck(site, history, this), new MassCancelCheck(site, this)));
     }
 
     private Tally getTally(Rule rule) {

@@ -67,8 +67,21 @@ final class HistoryReader {
         return read;
     }
 
+    /** Parses in parallel, because the hot shard holds a third of all events. */
+    List<HistoryEvent> readEvents(int site, int shard) {
+        List<HistoryPage.Event> events = new ArrayList<>();
+        readHistory(site, shard, events::add);
+        return events.parallelStream().map(HistoryEvent::parseEvent).toList();
+    }
+
+    HistoryRead readEventHashes(int site, int shard) {
+        LongArrayList eventHashes = new LongArrayList();
+        readHistory(site, shard, event -> eventHashes.addLong(HistoryEvent.computeHash(event)));
+        return new HistoryRead(site, /* complete= */ true, eventHashes);
+    }
+
     /** Passes every event up to the frontier at {@code site} to {@code consumer}. */
-    void readHistory(int site, int shard, Consumer<HistoryPage.Event> consumer) {
+    private void readHistory(int site, int shard, Consumer<HistoryPage.Event> consumer) {
         CompletableFuture<HistoryPage> nextPage =
                 readPage(site, shard, startDigests.get(shard).cursor());
         HistoryPage page;
@@ -79,12 +92,6 @@ final class HistoryReader {
             }
             page.events().forEach(consumer);
         } while (!page.endReached());
-    }
-
-    HistoryRead readEventHashes(int site, int shard) {
-        LongArrayList eventHashes = new LongArrayList();
-        readHistory(site, shard, event -> eventHashes.addLong(HistoryEvent.computeHash(event)));
-        return new HistoryRead(site, /* complete= */ true, eventHashes);
     }
 
     private CompletableFuture<HistoryPage> readPage(int site, int shard, Cursor after) {

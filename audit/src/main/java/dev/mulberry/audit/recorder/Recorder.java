@@ -252,8 +252,7 @@ public final class Recorder implements AutoCloseable {
         for (int site : liveSites.subList(1, liveSites.size())) {
             pendingReads.add(executor.submit(() -> historyReader.readEventHashes(site, shard)));
         }
-        List<HistoryEvent> history = new ArrayList<>();
-        historyReader.readHistory(liveSites.getFirst(), shard, event -> history.add(HistoryEvent.parseEvent(event)));
+        List<HistoryEvent> history = historyReader.readEvents(liveSites.getFirst(), shard);
         List<HistoryRead> reads = new ArrayList<>();
         for (Future<HistoryRead> read : pendingReads) {
             reads.add(read.get());
