@@ -66,3 +66,34 @@ whatever the network was doing. `LossyNetworkTest` reproduces this in virtual ti
 
 The second version kept 80 ms because a kill was silence. Once a killed node [closed its sockets at once](failure-detection.md),
 a short timeout gained nothing: a paused node's shards need 275 ms to elect. It also did nothing for a process with one session.
+
+## A stall in one direction
+
+An audit on VMs answered 90 cancels 5.7 to 8.1 s late at a site that was recovering from a power loss. We first blamed the recovery: a
+report stream that had not started, a cold leader applying its log, and saturated gateways. All three guesses were wrong, and the same
+faults on one host delayed no cancel by over 1.4 s.
+
+The counts pointed at one session. A trader sent 47 cancels a second. The orders before those cancels had run, although a gateway
+expires a waiting order after 2 s, so they had not reached it. And one node alone had shed 9,545 requests as overloaded, as it does when it
+drains a full socket. That one TCP connection stalled towards the node is an inference, because no packets were captured. But the library
+could not have left such a connection: any input ended its silence, and fills kept arriving. A proxy that stalls that direction
+reproduced the symptom, with 79 cancels 5 to 8.5 s late.
+
+| Attempt | Result |
+|---|---|
+| `TCP_USER_TIMEOUT` | Rejected on paper: it misses a stalled proxy, and closes the connection without asking the standby |
+| Other input stops counting 500 ms after an unanswered request, except for reads of 8 KiB, which suggest a backlog | The trader moved. A dealer with 20,000 fills/s always has such reads, and 2,117 of its cancels were late |
+| 1.5 s, whatever the size of the reads (kept) | A listener that is that far behind is moved too, which costs a replay |
+
+The review found the same kind of fault between nodes. With only the path from a gateway to one leader cut, the other shards' answers
+kept the session there for the whole cut. The gateway now logs out a session whose cancel has waited for 2 s. The first version did so
+for ever when a shard had no leader at all, and kept every closed session in memory with its copy of the cancel. Relaying through a third
+node would serve orders too, which are still refused there, but needs a new message.
+
+## A kill at the peak
+
+One unchecked run at 150,000 orders/s killed a node of a site that was not the hot one. The sessions and leaders had moved within
+one sample of 500 ms, without a read of history. The p99 of the following seconds was 182, 121, 38, 23, 12 and 3.5 ms. Each remaining gateway loop went
+from 30,000 to 45,000 requests/s and was saturated, with 56% of its samples in the kernel and 11% in TLS; the shard loops were 57 to 90% busy.
+So the earlier suspect, the new leaders' backlog, is not the lasting cause. A loop serves about 46,000 requests/s over thousands of
+connections, and the hot site needs more than twice that. No function in the profile was worth removing, and the host has no CPU for a second loop.
