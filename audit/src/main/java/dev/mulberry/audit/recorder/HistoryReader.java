@@ -11,6 +11,7 @@ import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
