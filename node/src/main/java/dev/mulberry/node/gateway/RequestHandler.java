@@ -61,7 +61,8 @@ final class RequestHandler {
 
     void onPost(Session session, Frame frame) {
         frame.decode(post);
-        if (shedRequest(session, post.requestId(), post.instrumentId(), /* isPost= */ true)) {
+        int shardId = findShard(post.instrumentId());
+        if (shedRequest(session, post.requestId(), shardId, /* isPost= */ true)) {
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
@@ -75,13 +76,14 @@ final class RequestHandler {
                     post.quantity(),
                     post.minQuantity(),
                     post.suspendAfterSilenceMillis());
-            routeCommand(createCommand(session, post.requestId(), post.instrumentId(), length, false));
+            routeCommand(shardId, createCommand(session, post.requestId(), post.instrumentId(), length, false));
         }
     }
 
     void onAmend(Session session, Frame frame) {
         frame.decode(amend);
-        if (shedRequest(session, amend.requestId(), amend.instrumentId(), /* isPost= */ false)) {
+        int shardId = findShard(amend.instrumentId());
+        if (shedRequest(session, amend.requestId(), shardId, /* isPost= */ false)) {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
@@ -93,13 +95,14 @@ final class RequestHandler {
                     amend.targetRequestId(),
                     amend.price(),
                     amend.quantity());
-            routeCommand(createCommand(session, amend.requestId(), amend.instrumentId(), length, false));
+            routeCommand(shardId, createCommand(session, amend.requestId(), amend.instrumentId(), length, false));
         }
     }
 
     void onOrder(Session session, Frame frame) {
         frame.decode(order);
-        if (shedRequest(session, order.requestId(), order.instrumentId(), /* isPost= */ false)) {
+        int shardId = findShard(order.instrumentId());
+        if (shedRequest(session, order.requestId(), shardId, /* isPost= */ false)) {
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
@@ -114,7 +117,7 @@ final class RequestHandler {
                     order.quantity(),
                     order.minQuantity(),
                     order.quotaWaitMillis());
-            routeCommand(createCommand(session, order.requestId(), order.instrumentId(), length, false));
+            routeCommand(shardId, createCommand(session, order.requestId(), order.instrumentId(), length, false));
         }
     }
 
@@ -129,7 +132,7 @@ final class RequestHandler {
             PendingCommand command = createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true);
             // The shard may reject a cancel whose target has a later id.
             command.cancelTargetId = targetRequestId < command.requestId ? targetRequestId : PendingCommand.NO_TARGET;
-            routeCommand(command);
+            routeCommand(findShard(command.instrumentId), command);
         }
     }
 
@@ -151,7 +154,7 @@ final class RequestHandler {
             if (instrumentId == Protocol.ALL_INSTRUMENTS) {
                 channels.get(shardId).submitCommand(command);
             } else {
-                routeCommand(command);
+                routeCommand(findShard(command.instrumentId), command);
             }
         }
     }
@@ -160,8 +163,7 @@ final class RequestHandler {
      * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
      * times its capacity a loop refuses two requests for each that it serves.
      */
-    private boolean shedRequest(Session session, long requestId, int instrumentId, boolean isPost) {
-        int shardId = findShard(instrumentId);
+    private boolean shedRequest(Session session, long requestId, int shardId, boolean isPost) {
         boolean backlogged = !isPost && session.isInputBacklogged();
         if (shardId == UNKNOWN_SHARD || (!backlogged && channels.get(shardId).admitsRequest(isPost))) {
             return false;
@@ -197,8 +199,7 @@ final class RequestHandler {
         return command;
     }
 
-    private void routeCommand(PendingCommand command) {
-        int shardId = findShard(command.instrumentId);
+    private void routeCommand(int shardId, PendingCommand command) {
         if (shardId == UNKNOWN_SHARD) {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
