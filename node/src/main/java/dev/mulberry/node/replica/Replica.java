@@ -1,11 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.replica.TransferMessage.HistoryData;
-import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
-import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
-import dev.mulberry.node.replica.TransferMessage.SnapshotData;
-import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
-import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -23,7 +17,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -36,8 +29,6 @@ import org.slf4j.LoggerFactory;
  * replica of every group, which stays empty and idle until it is made a member. Confined to its host's loop.
  */
 public final class Replica implements ApplyScheduler.Backlog {
-    static final long TRANSFER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
     private static final int MAX_ROUND_BYTES = 192 * 1024;
     /** A replica with more than this left to apply bypasses the scheduler's budget. */
@@ -57,11 +48,11 @@ public final class Replica implements ApplyScheduler.Backlog {
     private final ReplicaHistory history;
     private final BackgroundApplier backgroundApplier;
     private final boolean appliesInBackground;
-    private final TransferServer transferServer;
+    private final StateTransfers transfers;
     private final RaftGroup raftGroup;
     private final AwaitedEntries awaitedEntries;
 
-    private @Nullable SnapshotFetcher fetcher;
+    private int publishedLeaderId = RaftGroup.NO_NODE;
     private boolean leader;
     private boolean applyDeferred;
     private boolean raftServing;
@@ -96,7 +87,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, loop.getApplyExecutor());
         this.appliesInBackground =
                 group != Topology.CONTROL_GROUP && node.getSettings().backgroundApply();
-        this.transferServer = new TransferServer(this, host, snapshotFile, history);
+        this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
         this.raftGroup = new RaftGroup(
                 node.getNodeId(),
                 RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale()),
@@ -162,7 +153,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     boolean isFetchingSnapshot() {
-        return fetcher != null;
+        return transfers.isFetchingSnapshot();
     }
 
     /** Returns the other members, the leader first because it has the newest events. */
@@ -181,25 +172,7 @@ public final class Replica implements ApplyScheduler.Backlog {
             }
         } else if (MessageHeaders.getTemplateId(buffer, offset) != LeaderAnnouncementEncoder.TEMPLATE_ID) {
             requestPoll();
-            onTransferMessage(senderId, TransferCodec.decode(buffer, offset, length), nowNanos);
-        }
-    }
-
-    private void onTransferMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
-        if (message == null) {
-            incrementCounter("malformed_messages");
-            return;
-        }
-        switch (message) {
-            case SnapshotRequest request -> transferServer.onSnapshotRequest(senderId, request);
-            case HistoryRequest request -> transferServer.onHistoryRequest(senderId, request);
-            case HistoryData data -> history.onData(data);
-            case HistoryExpired expired -> history.onExpired(expired);
-            case SnapshotOffer _, SnapshotData _ -> {
-                if (fetcher != null) {
-                    fetcher.onMessage(senderId, message, nowNanos);
-                }
-            }
+            transfers.onMessage(senderId, TransferCodec.decode(buffer, offset, length), nowNanos);
         }
     }
 
@@ -214,9 +187,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (inBackground) {
             deadlineNanos = Math.min(deadlineNanos, backgroundApplier.poll(nowNanos));
         }
-        if (fetcher != null) {
-            deadlineNanos = Math.min(deadlineNanos, pollFetcher(fetcher, nowNanos));
-        }
+        deadlineNanos = Math.min(deadlineNanos, transfers.poll(nowNanos));
         // A leader that has repaired its history resumes only when none of its earlier proposals is left to apply.
         if (leader || (raftServing && raftGroup.getUnappliedBytes() == 0)) {
             updateLeadership();
@@ -236,6 +207,10 @@ public final class Replica implements ApplyScheduler.Backlog {
                 && raftGroup.getAppliedIndex() < raftGroup.getCommitIndex()
                 && (!following || raftGroup.getUnappliedBytes() > maxRoundBytes)) {
             host.getApplyScheduler().scheduleReplica(indexInHost, awaitedEntries.hasCommittedEntry());
+        }
+        // A status from the middle of a handover would otherwise keep the node unready until the next periodic one.
+        if (raftGroup.getLeaderId() != publishedLeaderId) {
+            publishStatus();
         }
         return Math.min(deadlineNanos, raftDeadlineNanos);
     }
@@ -268,6 +243,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     void publishStatus() {
+        publishedLeaderId = raftGroup.getLeaderId();
         host.getStatuses()
                 .publishStatus(new ReplicaStatus(
                         group,
@@ -337,16 +313,6 @@ public final class Replica implements ApplyScheduler.Backlog {
         }
     }
 
-    private long pollFetcher(SnapshotFetcher activeFetcher, long nowNanos) {
-        long deadlineNanos = activeFetcher.poll(nowNanos);
-        if (activeFetcher.isFinished()) {
-            fetcher = null;
-            acquireStateMachine();
-            history.requirePositions(stateMachine.getHistoryPositions());
-        }
-        return deadlineNanos;
-    }
-
     private void updateLeadership() {
         boolean serving = raftServing && history.isComplete();
         if (serving != leader) {
@@ -362,9 +328,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     private void discardState() {
-        if (fetcher != null) {
-            fetcher.cancel();
-        }
+        transfers.cancelFetch();
         acquireStateMachine();
         stateMachine.resetState();
         snapshotFile.delete();
@@ -402,12 +366,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
         @Override
         public void onSnapshotRequired(int leaderId) {
-            if (fetcher == null && host.hasTransferCapacity()) {
-                fetcher = new SnapshotFetcher(Replica.this, snapshotFile, history);
-            }
-            if (fetcher != null) {
-                fetcher.onSnapshotRequired(leaderId, host.getNowNanos());
-            }
+            transfers.onSnapshotRequired(leaderId);
         }
 
         @Override

@@ -142,7 +142,7 @@ final class ReplicaHistory {
         }
         if (nowNanos >= requestDeadlineNanos) {
             requestMissingEvents();
-            requestDeadlineNanos = nowNanos + Replica.TRANSFER_RETRY_NANOS;
+            requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
         }
         return requestDeadlineNanos;
     }

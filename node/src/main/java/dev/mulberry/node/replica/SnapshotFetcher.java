@@ -87,7 +87,7 @@ final class SnapshotFetcher {
         } else if (step == Step.DOWNLOADING) {
             if (nowNanos >= requestDeadlineNanos) {
                 replica.sendTransferMessage(leaderId, new SnapshotRequest(minIndex, fileOffset));
-                requestDeadlineNanos = nowNanos + Replica.TRANSFER_RETRY_NANOS;
+                requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
             }
             return requestDeadlineNanos;
         } else if (history.isComplete()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -14,6 +15,7 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -176,6 +178,22 @@ class ReplicationScenarioTest extends Scenario {
 
         isolation.heal();
         assertFilledQuantity(10);
+    }
+
+    @Test
+    void everyNodeIsReadyAsSoonAsAPlannedHandoverHasEnded() {
+        openMarket(ClusterSettings.DEFAULT);
+
+        for (String successor : List.of("a2", "a3", "a1")) {
+            SimulatedNode leader = awaitLeader("a");
+            getRaftGroup(leader.getName()).transferLeadership(NodeId.parseName(successor));
+            leader.getShard(0).requestPoll();
+            simulation.runUntil(
+                    "the successor leads", () -> getNode(successor).getShard(0).isLeader());
+            runForMillis(2);
+
+            assertThat(simulation.getNodes("a")).allMatch(node -> node.getNode().isReady());
+        }
     }
 
     private SimulatedClient openMarket(ClusterSettings settings) {

@@ -1,0 +1,88 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.replica.TransferMessage.HistoryData;
+import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.SnapshotData;
+import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
+import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.node.runtime.Loop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's exchange of snapshots and history with its peers. It serves theirs, and fetches one snapshot at a time. */
+final class StateTransfers {
+    static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Replica replica;
+    private final ReplicaHost host;
+    private final ReplicatedStateMachine stateMachine;
+    private final SnapshotFile snapshotFile;
+    private final ReplicaHistory history;
+    private final TransferServer server;
+    private @Nullable SnapshotFetcher fetcher;
+
+    StateTransfers(
+            Replica replica,
+            ReplicaHost host,
+            ReplicatedStateMachine stateMachine,
+            SnapshotFile snapshotFile,
+            ReplicaHistory history) {
+        this.replica = replica;
+        this.host = host;
+        this.stateMachine = stateMachine;
+        this.snapshotFile = snapshotFile;
+        this.history = history;
+        this.server = new TransferServer(replica, host, snapshotFile, history);
+    }
+
+    boolean isFetchingSnapshot() {
+        return fetcher != null;
+    }
+
+    void onMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
+        if (message == null) {
+            replica.incrementCounter("malformed_messages");
+            return;
+        }
+        switch (message) {
+            case SnapshotRequest request -> server.onSnapshotRequest(senderId, request);
+            case HistoryRequest request -> server.onHistoryRequest(senderId, request);
+            case HistoryData data -> history.onData(data);
+            case HistoryExpired expired -> history.onExpired(expired);
+            case SnapshotOffer _, SnapshotData _ -> {
+                if (fetcher != null) {
+                    fetcher.onMessage(senderId, message, nowNanos);
+                }
+            }
+        }
+    }
+
+    void onSnapshotRequired(int leaderId) {
+        if (fetcher == null && host.hasTransferCapacity()) {
+            fetcher = new SnapshotFetcher(replica, snapshotFile, history);
+        }
+        if (fetcher != null) {
+            fetcher.onSnapshotRequired(leaderId, host.getNowNanos());
+        }
+    }
+
+    long poll(long nowNanos) {
+        if (fetcher == null) {
+            return Loop.NO_DEADLINE;
+        }
+        long deadlineNanos = fetcher.poll(nowNanos);
+        if (fetcher.isFinished()) {
+            fetcher = null;
+            replica.acquireStateMachine();
+            history.requirePositions(stateMachine.getHistoryPositions());
+        }
+        return deadlineNanos;
+    }
+
+    void cancelFetch() {
+        if (fetcher != null) {
+            fetcher.cancel();
+        }
+    }
+}
