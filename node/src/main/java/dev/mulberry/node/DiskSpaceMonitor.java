@@ -1,7 +1,7 @@
 package dev.mulberry.node;
 
 import dev.mulberry.node.runtime.LoopContext;
-import dev.mulberry.node.runtime.LoopService;
+import dev.mulberry.node.runtime.PeriodicService;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.storage.FileSystem;
@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** Marks the node's disk as nearly full while there is still room to log cancels and to take snapshots. */
-final class DiskSpaceMonitor implements LoopService {
+final class DiskSpaceMonitor implements PeriodicService {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int RESERVED_BYTES = 1 << 30;
 
@@ -23,14 +23,6 @@ final class DiskSpaceMonitor implements LoopService {
         this.loop = loop;
         this.fileSystem = fileSystem;
     }
-
-    @Override
-    public int getSchemaId() {
-        return MessageHeaders.NO_SCHEMA;
-    }
-
-    @Override
-    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {}
 
     @Override
     public long poll() {

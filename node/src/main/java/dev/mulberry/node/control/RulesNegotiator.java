@@ -3,7 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.runtime.LoopContext;
-import dev.mulberry.node.runtime.LoopService;
+import dev.mulberry.node.runtime.PeriodicService;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import java.time.Duration;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It asks all nodes of the site until, in one survey, all report this release's version. Release 0.3.0 refuses the
  * command, and so counts like a node that is down. Confined to the control loop.
  */
-public final class RulesNegotiator implements LoopService {
+public final class RulesNegotiator implements PeriodicService {
     public static final String VERSION_COMMAND = "rules.version";
 
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
@@ -40,14 +40,6 @@ public final class RulesNegotiator implements LoopService {
                 VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(EntryWriter.MAX_RULES_VERSION));
         control.addStatusSection("rules_version", node::getSiteRulesVersion);
     }
-
-    @Override
-    public int getSchemaId() {
-        return MessageHeaders.NO_SCHEMA;
-    }
-
-    @Override
-    public void onMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {}
 
     @Override
     public long poll() {
