@@ -1,12 +1,10 @@
 package dev.mulberry.node;
 
 import dev.mulberry.node.runtime.LoopContext;
-import dev.mulberry.node.runtime.PeriodicService;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.PeriodicService;
 import dev.mulberry.storage.FileSystem;
 import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
 
 /** Marks the node's disk as nearly full while there is still room to log cancels and to take snapshots. */
 final class DiskSpaceMonitor implements PeriodicService {

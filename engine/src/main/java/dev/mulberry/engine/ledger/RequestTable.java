@@ -3,6 +3,7 @@ package dev.mulberry.engine.ledger;
 import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
@@ -51,12 +52,17 @@ public final class RequestTable {
 
     private final RecentTable entries;
     private final Table accounts;
+
+    /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
+    private final Scalar highestMassCancelId;
+
     private final ShardClock clock;
     private final EngineSettings settings;
 
     RequestTable(StateStore store, ShardClock clock, EngineSettings settings) {
         entries = new RecentTable(store, settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable(2);
+        highestMassCancelId = store.createTrailingScalar();
         this.clock = clock;
         this.settings = settings;
     }
@@ -102,13 +108,14 @@ public final class RequestTable {
                 Math.max(TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()), accounts.get(accountId, HIGHEST_ID));
         if (requestId - referenceId < MAX_MASS_CANCEL_LEAD && requestId > findMassCancelId(accountId, instrumentId)) {
             raiseHighestId(accountId, requestId);
+            highestMassCancelId.set(Math.max(highestMassCancelId.get(), requestId));
             appendEntry(accountId, MASS_CANCEL_KEY, instrumentId, requestId);
         }
     }
 
     /** Returns the id of a recent mass cancel that covers the posting or order {@code requestId}, or 0. */
     public long findCoveringMassCancel(int accountId, long requestId, int instrumentId) {
-        if (requestId >= accounts.get(accountId, HIGHEST_ID)) {
+        if (requestId >= highestMassCancelId.get() || requestId >= accounts.get(accountId, HIGHEST_ID)) {
             return 0;
         }
         long massCancelId = Math.max(

@@ -3,14 +3,12 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.runtime.LoopContext;
-import dev.mulberry.node.runtime.PeriodicService;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.PeriodicService;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
