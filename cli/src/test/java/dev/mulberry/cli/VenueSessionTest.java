@@ -43,6 +43,7 @@ class VenueSessionTest {
                 .replicaCount(1)
                 .shardCount(8)
                 .nodeSetting("cores", "2")
+                .nodeSetting("max_warm_up_seconds", "1")
                 .build());
         cluster.waitUntilReady(Duration.ofMinutes(2));
         runSuccessfully("instruments load "

@@ -51,7 +51,8 @@ class FixGatewayTest {
                         .shardCount(2)
                         .maxClockOffset(Duration.ZERO)
                         .roundTrip(Duration.ofMillis(10))
-                        .nodeSetting("cores", "2"));
+                        .nodeSetting("cores", "2")
+                        .nodeSetting("max_warm_up_seconds", "1"));
     }
 
     @AfterAll
