@@ -34,7 +34,7 @@ final class ShardQueries {
 
     List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
         List<BookLevel> levels = new ArrayList<>();
-        int book = state.books().find(instrumentId, side);
+        int book = state.books().findBook(instrumentId, side);
         long postingCount = 0;
         int posting = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
         while (posting != NO_ROW && levels.size() < maxLevelCount) {
@@ -59,7 +59,7 @@ final class ShardQueries {
         Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
         int position = 0;
         for (Side side : List.of(Side.BUY, Side.SELL)) {
-            int posting = trees.findFirst(state.books().find(instrumentId, side));
+            int posting = trees.findFirst(state.books().findBook(instrumentId, side));
             for (; posting != NO_ROW && quotas.size() < maxCount; posting = trees.findNext(posting)) {
                 if (position++ >= skipCount) {
                     quotas.add(describePosting(posting, inFlight.getOrDefault(posting, new long[MAX_SITE_COUNT])));

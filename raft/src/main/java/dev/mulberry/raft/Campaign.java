@@ -49,8 +49,8 @@ abstract sealed class Campaign implements Role permits PreCandidate, Candidate {
     }
 
     /** Orders two simultaneous campaigns: the more up-to-date log wins, and then the lower node id. */
-    final boolean isOutrankedBy(int rivalId, LogPosition rivalPosition) {
-        LogPosition position = state.log.getLastPosition();
+    final boolean isOutrankedBy(int rivalId, EntryId rivalPosition) {
+        EntryId position = state.log.getLastPosition();
         return position.equals(rivalPosition) ? rivalId < state.nodeId : rivalPosition.isAtLeast(position);
     }
 

@@ -23,7 +23,7 @@ final class Candidate extends Campaign {
     }
 
     /** Handles another candidate of this term. The vote may be split, so the better of the two retries early. */
-    void onRival(int rivalId, LogPosition rivalPosition) {
+    void onRival(int rivalId, EntryId rivalPosition) {
         if (!isOutrankedBy(rivalId, rivalPosition)) {
             timeoutNanos = 3 * state.settings.electionStaggerNanos();
         }

@@ -73,7 +73,7 @@ final class Follower implements Role {
     }
 
     @Override
-    public void onPreVoteGranted(int candidateId, LogPosition candidatePosition) {
+    public void onPreVoteGranted(int candidateId, EntryId candidatePosition) {
         timer.postponeOnce();
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageDispatcher {
     private final ReplicaState state;
-    private final Frame frame = new Frame();
+    private final MessageBounds frame = new MessageBounds();
     private final EntryCursor cursor = new EntryCursor();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AcknowledgementDecoder acknowledgementDecoder = new AcknowledgementDecoder();
@@ -90,7 +90,7 @@ final class MessageDispatcher {
     }
 
     private boolean onVoteRequest(int senderId, VoteRequestDecoder request) {
-        LogPosition position = new LogPosition(request.lastTerm(), request.lastIndex());
+        EntryId position = new EntryId(request.lastTerm(), request.lastIndex());
         state.outbox.sendRemovalIfRemoved(senderId);
         if (state.getRole() instanceof Recovering recovering) {
             recovering.onContact(senderId);
@@ -102,7 +102,7 @@ final class MessageDispatcher {
         return true;
     }
 
-    private void answerPreVote(int senderId, VoteRequestDecoder request, LogPosition position) {
+    private void answerPreVote(int senderId, VoteRequestDecoder request, EntryId position) {
         Role role = state.getRole();
         boolean current = request.term() >= state.persistent.getTerm();
         if (current && senderId == role.getLeaderId()) {
@@ -115,7 +115,7 @@ final class MessageDispatcher {
         state.outbox.sendVoteResponse(senderId, request.nonce(), granted);
     }
 
-    private void answerVote(int senderId, VoteRequestDecoder request, LogPosition position) {
+    private void answerVote(int senderId, VoteRequestDecoder request, EntryId position) {
         if (request.term() > state.persistent.getTerm()) {
             state.followTerm(request.term());
         }
@@ -133,7 +133,7 @@ final class MessageDispatcher {
     }
 
     /** A candidate's log must cover what this replica holds, and what it may have held before its restart. */
-    private boolean isUpToDate(LogPosition position) {
+    private boolean isUpToDate(EntryId position) {
         return position.isAtLeast(state.log.getLastPosition()) && state.recovery.reachesFloor(position);
     }
 

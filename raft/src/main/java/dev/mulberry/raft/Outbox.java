@@ -72,7 +72,7 @@ final class Outbox {
     }
 
     void sendVoteRequest(int nodeId, boolean preVote) {
-        LogPosition position = state.log.getLastPosition();
+        EntryId position = state.log.getLastPosition();
         VoteRequestEncoder request = new VoteRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .term(state.persistent.getTerm())

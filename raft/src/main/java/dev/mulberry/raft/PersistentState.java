@@ -25,7 +25,7 @@ final class PersistentState {
     private final RaftLog log;
     private final int maxBatchBytes;
     private final RecordEncoder encoder = new RecordEncoder();
-    private final Frame frame = new Frame();
+    private final MessageBounds frame = new MessageBounds();
     private final EntryCursor cursor = new EntryCursor();
 
     /** The position and then the last index of each record that is not yet durable; at most a pair for each entry. */

@@ -18,7 +18,7 @@ final class PreCandidate extends Campaign {
     }
 
     @Override
-    public void onPreVoteGranted(int candidateId, LogPosition candidatePosition) {
+    public void onPreVoteGranted(int candidateId, EntryId candidatePosition) {
         if (earliestElectionNanos == NOT_POSTPONED && isOutrankedBy(candidateId, candidatePosition)) {
             earliestElectionNanos = state.nowNanos + state.settings.heartbeatIntervalNanos();
         }

@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
  */
 public final class RaftGroup {
     /** The SBE schema of the group's messages and records. */
-    public static final int SCHEMA_ID = Frame.SCHEMA_ID;
+    public static final int SCHEMA_ID = MessageBounds.SCHEMA_ID;
 
     public static final int NO_NODE = -1;
     public static final long NO_DEADLINE = Long.MAX_VALUE;

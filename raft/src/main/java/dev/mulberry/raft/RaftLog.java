@@ -68,11 +68,11 @@ final class RaftLog {
         return terms[getSlot(index)];
     }
 
-    LogPosition getPosition(long index) {
-        return new LogPosition(getTerm(index), index);
+    EntryId getPosition(long index) {
+        return new EntryId(getTerm(index), index);
     }
 
-    LogPosition getLastPosition() {
+    EntryId getLastPosition() {
         return getPosition(lastIndex);
     }
 

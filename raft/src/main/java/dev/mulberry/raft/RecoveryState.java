@@ -12,7 +12,7 @@ final class RecoveryState {
     private final PersistentState persistent;
     private final long incarnation;
 
-    private @Nullable LogPosition floor;
+    private @Nullable EntryId floor;
     private boolean surveyedAsVoter;
     private boolean recovered;
     private boolean logLost;
@@ -28,7 +28,7 @@ final class RecoveryState {
         return incarnation;
     }
 
-    void setFloor(LogPosition position, boolean voter) {
+    void setFloor(EntryId position, boolean voter) {
         surveyedAsVoter = voter;
         logLost = isLogLost();
         floor = position;
@@ -41,7 +41,7 @@ final class RecoveryState {
         rollbackPossible = true;
     }
 
-    boolean reachesFloor(LogPosition position) {
+    boolean reachesFloor(EntryId position) {
         return floor != null && (recovered || position.isAtLeast(floor));
     }
 

@@ -166,7 +166,7 @@ final class RecoverySurvey {
         state.recovery.setFloor(
                 voterAnswers.stream()
                         .map(answer -> answer.durablePrefix().getPosition())
-                        .reduce(SnapshotMetadata.EMPTY.getPosition(), LogPosition::max),
+                        .reduce(SnapshotMetadata.EMPTY.getPosition(), EntryId::max),
                 isVoter());
         state.recovery.setRollbackPossible(
                 isLossAccepted() || voterAnswers.stream().allMatch(RecoveryAnswer::rollbackPossible));

@@ -50,7 +50,7 @@ sealed interface Role permits Recovering, Follower, Campaign, Leader {
     default void onPeerDisconnected(int nodeId) {}
 
     /** Reports that this replica granted a pre-vote, so that it can give that election time to finish. */
-    default void onPreVoteGranted(int candidateId, LogPosition candidatePosition) {}
+    default void onPreVoteGranted(int candidateId, EntryId candidatePosition) {}
 
     /** Discards the responses that were counted under the previous nonce of the {@link RestartFence}, and asks again. */
     default void onNonceRenewed() {}

@@ -48,7 +48,7 @@ public record SnapshotMetadata(long index, long term, Configuration configuratio
     }
 
     static @Nullable SnapshotMetadata decodeOrNull(DirectBuffer buffer, int offset, int length) {
-        Frame frame = new Frame();
+        MessageBounds frame = new MessageBounds();
         if (frame.readTemplateId(buffer, offset, length) != MetadataDecoder.TEMPLATE_ID) {
             return null;
         }
@@ -71,7 +71,7 @@ public record SnapshotMetadata(long index, long term, Configuration configuratio
         }
     }
 
-    LogPosition getPosition() {
-        return new LogPosition(term, index);
+    EntryId getPosition() {
+        return new EntryId(term, index);
     }
 }

@@ -24,7 +24,7 @@ final class TestCluster {
 
     record Message(int senderId, int receiverId, DirectBuffer bytes) {
         boolean hasTemplate(int templateId) {
-            return new Frame().readTemplateId(bytes, 0, bytes.capacity()) == templateId;
+            return new MessageBounds().readTemplateId(bytes, 0, bytes.capacity()) == templateId;
         }
 
         boolean involves(int nodeId) {

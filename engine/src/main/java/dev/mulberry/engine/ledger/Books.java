@@ -44,12 +44,12 @@ public final class Books {
         return side == Side.SELL ? Side.BUY : Side.SELL;
     }
 
-    public int find(int instrumentId, Side postingSide) {
+    public int findBook(int instrumentId, Side postingSide) {
         return rows.findRow(instrumentId, postingSide.value());
     }
 
     public int findOrCreate(int instrumentId, Side postingSide) {
-        int book = find(instrumentId, postingSide);
+        int book = findBook(instrumentId, postingSide);
         return book != NO_ROW ? book : rows.insertRow(instrumentId, postingSide.value());
     }
 

@@ -165,7 +165,7 @@ public final class Escrow {
     }
 
     void openPosting(int origin, Event posted) {
-        int posting = postings.create(origin, posted);
+        int posting = postings.createPosting(origin, posted);
         table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
         issueQuantity(posting, posted.get(EventField.QUANTITY));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -190,7 +190,7 @@ public final class Escrow {
             moveBalance(posting, balance, RETIRED, getBalance(posting, balance));
         }
         postings.addIssuedQuantity(posting, -getIssued(posting));
-        postings.delete(posting, getFilled(posting));
+        postings.deletePosting(posting, getFilled(posting));
     }
 
     void applyFill(int posting, int site, long quantity) {
@@ -211,7 +211,7 @@ public final class Escrow {
     }
 
     /** Applies an AMENDED or REPRICED event of the home. */
-    void amend(int posting, int home, Event amended) {
+    void amendPosting(int posting, int home, Event amended) {
         long increase = 0;
         if (amended.getType() == EventType.AMENDED) {
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -223,7 +223,7 @@ public final class Escrow {
             setFlag(posting, Postings.FLAG_FROZEN, false);
         }
         if (increase > 0 || amended.get(EventField.PRICE) != postings.getPrice(posting)) {
-            postings.reposition(posting, amended.get(EventField.PRICE), amended.getTimestamp());
+            postings.repositionPosting(posting, amended.get(EventField.PRICE), amended.getTimestamp());
         }
     }
 

@@ -127,7 +127,7 @@ final class Ledger {
         pending.removeAnswered(
                 endsReduction ? PendingRequests.KIND_REDUCTION : PendingRequests.KIND_FORWARDED_AMEND, origin, event);
         postings.raiseLastAmendId(posting, event.getRequestId());
-        escrow.amend(posting, origin, event);
+        escrow.amendPosting(posting, origin, event);
     }
 
     private void applyCancelPending(int origin, long index, Event event) {

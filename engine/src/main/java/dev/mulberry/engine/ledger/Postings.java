@@ -202,7 +202,7 @@ public final class Postings extends RequestRows {
         }
     }
 
-    int create(int origin, Event posted) {
+    int createPosting(int origin, Event posted) {
         int posting = insertRequest(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
         int book = books.findOrCreate(posted.getInstrumentId(), posted.getSide());
         table.setInt(posting, BOOK, book);
@@ -226,7 +226,7 @@ public final class Postings extends RequestRows {
         treeWriter.insert(getBook(posting), posting, rank, timestamp);
     }
 
-    void delete(int posting, long filledQuantity) {
+    void deletePosting(int posting, long filledQuantity) {
         closedTotals.append(
                 getFirstKey(posting) * MAX_SITE_COUNT + getPostingSite(posting),
                 getRequestId(posting),
@@ -243,7 +243,7 @@ public final class Postings extends RequestRows {
     }
 
     /** Gives the posting a new price and time priority. */
-    void reposition(int posting, long price, long timestamp) {
+    void repositionPosting(int posting, long price, long timestamp) {
         treeWriter.move(getBook(posting), posting, Books.computeRank(getSide(posting), price), timestamp);
         books.markRematchable(getBook(posting));
     }

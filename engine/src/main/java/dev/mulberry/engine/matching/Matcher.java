@@ -46,7 +46,7 @@ public final class Matcher {
     }
 
     /** Fills as much of {@code order} as possible, or nothing if it cannot reach its required quantity. */
-    public void match(Order order) {
+    public void matchOrder(Order order) {
         long required = order.getRequiredQuantity();
         if (required > 1 && (computeFillable(order) < required || exceedsFillLimit(order))) {
             return;

@@ -59,7 +59,7 @@ public final class WaitingOrders extends RequestRows {
     }
 
     /** Adds an order without a timer and returns its row. */
-    public int add(Order order, long timestamp, long expiryNanos) {
+    public int addOrder(Order order, long timestamp, long expiryNanos) {
         int row = insertRequest(order.getAccountId(), order.getRequestId(), order.getInstrumentId());
         table.setInt(row, BOOK, order.getBook());
         table.set(row, MIN_QUANTITY, order.getMinQuantity());
@@ -71,7 +71,7 @@ public final class WaitingOrders extends RequestRows {
         return row;
     }
 
-    public Order load(int row, Order order) {
+    public Order loadOrder(int row, Order order) {
         order.setIdentity(getAccountId(row), getRequestId(row), getInstrumentId(row));
         order.setTerms(getBook(row), getLimitRank(row), table.get(row, MIN_QUANTITY), isResting(row));
         order.setProgress(table.get(row, FILLED), table.get(row, REMAINING), Event.FLAG_QUEUED);
@@ -92,7 +92,7 @@ public final class WaitingOrders extends RequestRows {
         return table.getInt(row, REQUESTS_SINCE_FILL) - 1;
     }
 
-    public void remove(int row) {
+    public void removeOrder(int row) {
         setRemaining(row, 0);
         setTimer(row, NEVER);
         bookTotals.add(getBook(row), BOOK_RESTING_COUNT, isResting(row) ? -1 : 0);

@@ -62,7 +62,7 @@ final class Donor {
 
     /** Answers an imported QUOTA_REQUESTED event.  */
     void serveRequest(int requester, Event request) {
-        grant.book = state.books().find(request.getInstrumentId(), request.getSide());
+        grant.book = state.books().findBook(request.getInstrumentId(), request.getSide());
         if (grant.book == NO_ROW) {
             return;
         }
@@ -172,7 +172,7 @@ final class Donor {
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             long localTimestamp = orders.getTimestamp(row);
             boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
-            if (older && gatherer.isFillableVenueWide(orders.load(row, order))) {
+            if (older && gatherer.isFillableVenueWide(orders.loadOrder(row, order))) {
                 sum += order.getRemaining();
             }
             row = orders.findNextInBook(row);

@@ -78,7 +78,7 @@ public final class OrderQueue {
     }
 
     /** Runs a new, valid order. */
-    public void submit(Order order, int quotaWaitMillis) {
+    public void submitOrder(Order order, int quotaWaitMillis) {
         if (state.settings().siteCount() > 1) {
             policies.getForecast().recordOrder(order.getBook(), state.getLocalSite(), order.getRemaining());
         }
@@ -90,13 +90,13 @@ public final class OrderQueue {
             logExpiry(order, Reason.QUANTITY_LIMIT);
         } else if (order.isDay()) {
             log.append(order.beginEvent(log, EventType.ORDER_RESTING));
-            int row = orders.add(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
+            int row = orders.addOrder(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
             gatherForRestingOrder(row, order, 0, /* discounted= */ true);
         } else if (quotaWaitMillis > 0
                 && gatherer.planRequest(order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
             log.append(order.beginEvent(log, EventType.ORDER_QUEUED));
             long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
-            sendRequest(orders.add(order, state.clock().getLastTimestamp(), expiryNanos), order);
+            sendRequest(orders.addOrder(order, state.clock().getLastTimestamp(), expiryNanos), order);
         } else {
             logExpiry(order, findShortageReason(order));
         }
@@ -192,13 +192,13 @@ public final class OrderQueue {
                 row = next;
                 continue;
             }
-            matchOrder(orders.load(row, waitingOrder));
+            matchOrder(orders.loadOrder(row, waitingOrder));
             bestRank = findBestRank(book, Postings.WEIGHT_TRADABLE);
             if (waitingOrder.getRemaining() == 0) {
-                orders.remove(row);
+                orders.removeOrder(row);
                 filledCount++;
             } else if (matcher.exceedsFillLimit(waitingOrder)) {
-                orders.remove(row);
+                orders.removeOrder(row);
                 logExpiry(waitingOrder, Reason.QUANTITY_LIMIT);
                 skippedCount++;
             } else {
@@ -217,7 +217,7 @@ public final class OrderQueue {
         int row = orders.findBest(book);
         for (int count = 0; count < MAX_ORDERS_PER_STEP && reachesRank(row, bestRank); count++) {
             if (!orders.hasTimer(row) && orders.getRemaining(row) > unfillableQuantity) {
-                gatherForRestingOrder(row, orders.load(row, waitingOrder), quantityAhead, /* discounted= */ true);
+                gatherForRestingOrder(row, orders.loadOrder(row, waitingOrder), quantityAhead, /* discounted= */ true);
                 if (!orders.hasTimer(row)) {
                     unfillableQuantity = raiseUnfillableQuantity(unfillableQuantity, waitingOrder);
                 }
@@ -245,13 +245,13 @@ public final class OrderQueue {
     }
 
     private void fireTimer(int row) {
-        Order order = orders.load(row, waitingOrder);
+        Order order = orders.loadOrder(row, waitingOrder);
         orders.setTimer(row, WaitingOrders.NEVER);
         if (order.isDay()) {
             gatherForRestingOrder(row, order, 0, /* discounted= */ false);
         } else if (state.clock().getShardTimeNanos() >= orders.getExpiryNanos(row)
                 || !gatherIfObtainable(row, order, 0, /* discounted= */ true)) {
-            orders.remove(row);
+            orders.removeOrder(row);
             logExpiry(order, findShortageReason(order));
             if (orders.hasRestingOrders(order.getBook())) {
                 state.books().markReplenished(order.getBook());
@@ -291,7 +291,7 @@ public final class OrderQueue {
         long filledBefore;
         do {
             filledBefore = order.getFilled();
-            matcher.match(order);
+            matcher.matchOrder(order);
             mover.flush();
         } while (order.getRemaining() > 0
                 && order.getFilled() > filledBefore

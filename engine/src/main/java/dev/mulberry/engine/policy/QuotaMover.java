@@ -49,13 +49,13 @@ public final class QuotaMover {
     /** Gives share to another site and returns the quantity given. */
     public long transferShare(int posting, int recipient, long quantity) {
         boolean allowed = recipient != localSite && isValidRecipient(recipient) && isMovable(posting);
-        return allowed ? shareBatch.add(EventType.TRANSFER, posting, recipient, quantity) : 0;
+        return allowed ? shareBatch.addItem(EventType.TRANSFER, posting, recipient, quantity) : 0;
     }
 
     /** Moves share to the reserve and returns the quantity parked. */
     public long parkShare(int posting, long quantity) {
         return isReserveUsable() && isMovable(posting)
-                ? shareBatch.add(EventType.PARK, posting, localSite, quantity)
+                ? shareBatch.addItem(EventType.PARK, posting, localSite, quantity)
                 : 0;
     }
 
@@ -65,7 +65,7 @@ public final class QuotaMover {
                 recipient == localSite ? !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED) : isMovable(posting);
         boolean allowed =
                 movable && escrow.getReleasableReserve(posting) > 0 && isReserveUsable() && isValidRecipient(recipient);
-        return allowed ? reserveBatch.add(EventType.RELEASE, posting, recipient, quantity) : 0;
+        return allowed ? reserveBatch.addItem(EventType.RELEASE, posting, recipient, quantity) : 0;
     }
 
     /** Moves quota to a site's share and returns the quantity. Reserve goes first, so that this site can still fill. */
@@ -126,7 +126,7 @@ public final class QuotaMover {
         private final Event event = new Event();
         private final int[] itemPostings = new int[Event.MAX_ITEM_COUNT];
 
-        long add(EventType type, int posting, int recipient, long proposedQuantity) {
+        long addItem(EventType type, int posting, int recipient, long proposedQuantity) {
             int instrumentId = postings.getInstrumentId(posting);
             int site = type == EventType.PARK ? 0 : recipient;
             if (event.getType() != type

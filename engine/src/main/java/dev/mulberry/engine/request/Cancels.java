@@ -68,11 +68,11 @@ final class Cancels {
         if (row == NO_ROW) {
             return false;
         }
-        orders.load(row, order);
+        orders.loadOrder(row, order);
         if (orders.hasTimer(row)) {
             state.books().markReplenished(order.getBook());
         }
-        orders.remove(row);
+        orders.removeOrder(row);
         log.appendBeforeAcknowledgement(order.beginEvent(log, EventType.ORDER_CANCELLED)
                 .set(EventField.REQUEST_ID, cancel.requestId)
                 .set(EventField.TARGET_REQUEST_ID, cancel.targetRequestId));

@@ -23,9 +23,9 @@ import dev.mulberry.protocol.Protocol;
  * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it arrives, and
  * cancels such a posting when it imports it: the posting's own site may be lost before it hears.
  */
-final class MassCancels {
+public final class MassCancels {
     /** The request id of a mass cancel that no client sent. It has no id limit, so it applies at one site only. */
-    private static final long UNSOLICITED = Long.MAX_VALUE;
+    public static final long UNSOLICITED = Long.MAX_VALUE;
 
     private static final int LATE_TARGET_RULES_VERSION = 3;
 
@@ -60,7 +60,7 @@ final class MassCancels {
         jobs = new RowQueue(state.store(), LAYOUT.getWidth());
     }
 
-    void accept(Request request) {
+    void acceptRequest(Request request) {
         if (request.requestId != UNSOLICITED) {
             log.append(log.beginAnswer(
                     EventType.MASS_CANCEL_ACCEPTED, request.accountId, request.requestId, request.instrumentId));

@@ -80,7 +80,7 @@ public final class RequestIntake {
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         state.requests().prefetchAccount(request.accountId);
         orderQueue.prefetchBook(
-                state.books().find(request.instrumentId, request.side == Side.BUY.value() ? Side.SELL : Side.BUY));
+                state.books().findBook(request.instrumentId, request.side == Side.BUY.value() ? Side.SELL : Side.BUY));
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
 
@@ -117,7 +117,7 @@ public final class RequestIntake {
         } else if (log.getRefusalReason() == Reason.SITE_RETIRED) {
             refuseRequest(Reason.SITE_RETIRED);
         } else if (log.canAppend()) {
-            lifecycle.getMassCancels().accept(request);
+            lifecycle.getMassCancels().acceptRequest(request);
         } else if (lifecycle.getDeferredCancels().getCount() >= state.settings().maxLiveRows()) {
             refuseRequest(Reason.OVERLOADED);
         } else {
@@ -133,7 +133,7 @@ public final class RequestIntake {
     public void runDeferredCancel() {
         switch (lifecycle.getDeferredCancels().removeOldest(request)) {
             case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
-            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().accept(request);
+            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().acceptRequest(request);
             default -> lifecycle.getCancels().cancelOrder(request);
         }
     }
@@ -235,7 +235,7 @@ public final class RequestIntake {
                 minQuantity,
                 request.timeInForce == TimeInForce.DAY.value());
         order.setProgress(0, request.quantity, Event.FLAG_FIRST);
-        orderQueue.submit(order, request.timeoutMillis);
+        orderQueue.submitOrder(order, request.timeoutMillis);
     }
 
     private void runPost() {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Protocol;
@@ -18,9 +19,6 @@ import org.agrona.collections.Int2IntHashMap;
 final class DisconnectTimers {
     /** How long gateways get to repeat an account's presence after a subscription or a leader was lost. */
     private static final int RESUBSCRIBE_GRACE_MILLIS = 1000;
-
-    /** The mass cancel request id that selects everything the site knows. */
-    private static final long ALL_REQUESTS = Long.MAX_VALUE;
 
     private final Map<Integer, Long> deadlineNanosByAccount = new TreeMap<>();
     private final CommandWriter commands = new CommandWriter();
@@ -91,7 +89,7 @@ final class DisconnectTimers {
     }
 
     private void cancelAll(int accountId) {
-        int length = commands.writeMassCancel(accountId, ALL_REQUESTS, Protocol.ALL_INSTRUMENTS);
+        int length = commands.writeMassCancel(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS);
         intake.submitOwnCommand(commands.getBuffer(), length);
         proposeTimeout(accountId, 0);
         shard.getNodeContext()

@@ -76,7 +76,7 @@ final class Confirmations {
     }
 
     /** Takes the confirmed position of this site's log. Another site's events are confirmed by being here. */
-    void advance(long localConfirmedPosition, Cursor feedCursor) {
+    void advancePosition(long localConfirmedPosition, Cursor feedCursor) {
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
             long position = origin == site ? localConfirmedPosition : feedCursor.get(origin);
             long previousPosition = confirmed.get(origin);

@@ -160,7 +160,7 @@ final class ShardChannel {
             readItem(reader);
         }
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
-        reports.getConfirmations().advance(header.confirmedPosition(), progress.getCursor());
+        reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor());
         commands.onBatchEnd(header.appliedCommandNumber(), context.getNowNanos());
         answerDeadlineNanos = Loop.NO_DEADLINE;
         context.requestChannelPoll(shardId);

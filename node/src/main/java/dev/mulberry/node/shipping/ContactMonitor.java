@@ -25,7 +25,7 @@ final class ContactMonitor {
     private final LongAdder fenceVoteCounter;
     private long activeNanos;
 
-    ContactMonitor(Shard shard, SiteLinks links, int site, long nowNanos) {
+    ContactMonitor(Shard shard, SiteLinkPair links, int site, long nowNanos) {
         this.shard = shard;
         this.site = site;
         direct = links.getLink(site);

@@ -28,7 +28,7 @@ final class LeaderSession {
     private final ShippingSender sender;
     private final RollbackCheck rollbackCheck;
     private final SiteLinkTable statusTable;
-    private final SiteLinks links;
+    private final SiteLinkPair links;
     private final Peer[] peers;
     private final ShardImporter importer;
     private final SiteMembership membership;
@@ -41,7 +41,7 @@ final class LeaderSession {
         this.sender = sender;
         this.statusTable = statusTable;
         long sessionId = shard.getLoopContext().getRandom().nextLong(1, Long.MAX_VALUE);
-        links = SiteLinks.createLinks(shard.getNodeContext().getSite(), sessionId, nowNanos);
+        links = SiteLinkPair.createLinks(shard.getNodeContext().getSite(), sessionId, nowNanos);
         peers = links.toList().stream()
                 .map(link -> new Peer(
                         link,

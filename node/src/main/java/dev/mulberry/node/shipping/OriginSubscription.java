@@ -29,7 +29,7 @@ final class OriginSubscription {
     private static final int QUEUE_BYTES_PER_EVENT = 64;
 
     private final Shard shard;
-    private final SiteLinks links;
+    private final SiteLinkPair links;
     private final int origin;
     private final int minWindowEvents;
     private final ImportQueue queue;
@@ -45,7 +45,7 @@ final class OriginSubscription {
     private long progressNanos;
     private int backoffShift;
 
-    OriginSubscription(Shard shard, SiteLinks links, int origin) {
+    OriginSubscription(Shard shard, SiteLinkPair links, int origin) {
         this.shard = shard;
         this.links = links;
         this.origin = origin;

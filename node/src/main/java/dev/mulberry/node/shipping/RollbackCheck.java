@@ -18,13 +18,13 @@ final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
 
     private final Shard shard;
-    private final SiteLinks links;
+    private final SiteLinkPair links;
     private final int localSite;
     private final LongAdder rollbackCounter;
     private boolean isRolledBack;
     private boolean hasPassed;
 
-    RollbackCheck(Shard shard, SiteLinks links) {
+    RollbackCheck(Shard shard, SiteLinkPair links) {
         this.shard = shard;
         this.links = links;
         localSite = shard.getNodeContext().getSite();

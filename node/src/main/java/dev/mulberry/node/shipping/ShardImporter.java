@@ -21,7 +21,7 @@ final class ShardImporter {
     private static final long ALARM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Shard shard;
-    private final SiteLinks links;
+    private final SiteLinkPair links;
     private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
     private final CatchUpController catchUp = new CatchUpController();
     private final LongAdder rejectedImportCounter;
@@ -32,7 +32,7 @@ final class ShardImporter {
     private boolean hasQueuedEvents;
     private boolean hasUrgentBatch;
 
-    ShardImporter(Shard shard, SiteLinks links) {
+    ShardImporter(Shard shard, SiteLinkPair links) {
         this.shard = shard;
         this.links = links;
         Arrays.setAll(

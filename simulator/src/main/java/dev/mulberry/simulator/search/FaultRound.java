@@ -36,7 +36,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
                         List.of(new FaultKind("request_burst", this::sendBurst)))
                 .flatMap(List::stream)
                 .toList();
-        FaultSchedule faults = new FaultSchedule(simulation.getCluster(), choices, kinds);
+        FaultGenerator faults = new FaultGenerator(simulation.getCluster(), choices, kinds);
         faults.start();
         simulation.runFor(phaseDuration);
         if (siteLoss != null) {

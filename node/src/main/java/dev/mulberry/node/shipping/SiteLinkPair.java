@@ -4,9 +4,9 @@ import dev.mulberry.node.runtime.NodeId;
 import java.util.List;
 
 /** A leader's links to the other two sites. */
-record SiteLinks(SiteLink first, SiteLink second) {
-    static SiteLinks createLinks(int localSite, long sessionId, long nowNanos) {
-        return new SiteLinks(
+record SiteLinkPair(SiteLink first, SiteLink second) {
+    static SiteLinkPair createLinks(int localSite, long sessionId, long nowNanos) {
+        return new SiteLinkPair(
                 new SiteLink((localSite + 1) % NodeId.MAX_SITE_COUNT, sessionId, nowNanos),
                 new SiteLink((localSite + 2) % NodeId.MAX_SITE_COUNT, sessionId, nowNanos));
     }

@@ -20,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Checks the bounds of a message or record, which the generated decoders do not. Each consists of a header, a block of
  * fixed fields and at most one variable-length payload.
  */
-final class Frame {
+final class MessageBounds {
     static final int SCHEMA_ID = MessageHeaderDecoder.SCHEMA_ID;
     static final int MALFORMED = -1;
 

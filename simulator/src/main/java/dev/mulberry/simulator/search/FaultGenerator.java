@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * Injects overlapping faults at random times. Each seed enables only a subset of the kinds: with all of them on, the
  * cluster is rarely up for long enough to reach deep states.
  */
-final class FaultSchedule {
+final class FaultGenerator {
     private static final long MAX_FAULT_MILLIS = 5000;
 
     private record ActiveFault(int number, String name, Fault fault) {}
@@ -26,7 +26,7 @@ final class FaultSchedule {
     private int faultCount;
     private boolean isStopped;
 
-    FaultSchedule(Cluster cluster, RandomChoices choices, List<FaultKind> kinds) {
+    FaultGenerator(Cluster cluster, RandomChoices choices, List<FaultKind> kinds) {
         this.choices = choices;
         scheduler = cluster.getScheduler();
         recorder = cluster.getRecorder();
