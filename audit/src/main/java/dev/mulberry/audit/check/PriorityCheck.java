@@ -29,9 +29,20 @@ final class PriorityCheck implements SiteReplay.Listener {
 
     private record Book(int instrumentId, Side side) {}
 
+    /** The FIX gateway draws request ids from the same clock as the recorder, so two accounts can use the same one. */
+    private record PostingId(int accountId, long requestId) {
+        static PostingId ofRequest(HistoryEvent event) {
+            return new PostingId(event.accountId(), event.requestId());
+        }
+
+        static PostingId ofTarget(HistoryEvent event) {
+            return new PostingId(event.accountId(), event.book().targetRequestId());
+        }
+    }
+
     private static final class Posting {
         final Book book;
-        final long requestId;
+        final PostingId id;
         long price;
         long quantity;
         long priorityTimestamp;
@@ -39,9 +50,9 @@ final class PriorityCheck implements SiteReplay.Listener {
         boolean exempt;
         boolean suspended;
 
-        Posting(Book book, long requestId) {
+        Posting(Book book, PostingId id) {
             this.book = book;
-            this.requestId = requestId;
+            this.id = id;
         }
 
         void addShare(long change) {
@@ -58,15 +69,15 @@ final class PriorityCheck implements SiteReplay.Listener {
 
         @Override
         public String toString() {
-            return "posting %d (price=%d, priorityTimestamp=%d, minShare=%d)"
-                    .formatted(requestId, price, priorityTimestamp, minShare);
+            return "%s in %s (price=%d, priorityTimestamp=%d, minShare=%d)"
+                    .formatted(id, book, price, priorityTimestamp, minShare);
         }
     }
 
     private final int site;
     private final Findings findings;
-    private final Map<Long, Posting> postingsById = new HashMap<>();
-    private final Map<Long, Long> cancelTimestampsByTarget = new HashMap<>();
+    private final Map<PostingId, Posting> postingsById = new HashMap<>();
+    private final Map<PostingId, Long> cancelTimestampsByTarget = new HashMap<>();
     private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
     private int incarnation = -1;
     private boolean replaced;
@@ -95,7 +106,7 @@ final class PriorityCheck implements SiteReplay.Listener {
     private void recordCancel(HistoryEvent event) {
         if (event.type().equals("CANCEL_PENDING") || event.type().equals("CANCELLED")) {
             long maxSkewNanos = event.eventId().origin() == site ? 0 : MAX_CLOCK_SKEW_NANOS;
-            cancelTimestampsByTarget.merge(event.book().targetRequestId(), event.timestamp() - maxSkewNanos, Math::min);
+            cancelTimestampsByTarget.merge(PostingId.ofTarget(event), event.timestamp() - maxSkewNanos, Math::min);
         }
     }
 
@@ -104,11 +115,11 @@ final class PriorityCheck implements SiteReplay.Listener {
         switch (event.type()) {
             case "POSTED" -> addPosting(event);
             case "REPRICED", "AMENDED" ->
-                updatePosting(fields.targetRequestId(), posting -> {
+                updatePosting(PostingId.ofTarget(event), posting -> {
                     posting.addShare(-fields.getQuantity(site));
                     posting.setTerms(event);
                 });
-            case "REDUCTION_STARTED" -> updatePosting(fields.targetRequestId(), posting -> posting.exempt = true);
+            case "REDUCTION_STARTED" -> updatePosting(PostingId.ofTarget(event), posting -> posting.exempt = true);
             case String type when type.equals("TRANSFER") && fields.site() == site -> addItems(fields, /* sign= */ 1);
             case String _ when event.eventId().origin() == site -> applyLocalEvent(event);
             default -> {}
@@ -117,10 +128,13 @@ final class PriorityCheck implements SiteReplay.Listener {
 
     private void applyLocalEvent(HistoryEvent event) {
         switch (event.type()) {
-            case "FILL" -> updatePosting(event.postingRequestId(), posting -> checkFill(event, posting));
+            case "FILL" ->
+                updatePosting(
+                        new PostingId(event.postingAccountId(), event.postingRequestId()),
+                        posting -> checkFill(event, posting));
             case "TRANSFER", "PARK" -> addItems(event.book(), /* sign= */ -1);
-            case "SUSPENDED" -> updatePosting(event.requestId(), posting -> posting.suspended = true);
-            case "RESUMED" -> updatePosting(event.requestId(), posting -> posting.suspended = false);
+            case "SUSPENDED" -> updatePosting(PostingId.ofRequest(event), posting -> posting.suspended = true);
+            case "RESUMED" -> updatePosting(PostingId.ofRequest(event), posting -> posting.suspended = false);
             default -> {}
         }
     }
@@ -128,7 +142,7 @@ final class PriorityCheck implements SiteReplay.Listener {
     private void checkFill(HistoryEvent fill, Posting posting) {
         NavigableSet<Posting> others = getFillablePostings(posting.book);
         while (!others.isEmpty()
-                && cancelTimestampsByTarget.getOrDefault(others.first().requestId, Long.MAX_VALUE) < fill.timestamp()) {
+                && cancelTimestampsByTarget.getOrDefault(others.first().id, Long.MAX_VALUE) < fill.timestamp()) {
             others.removeFirst();
         }
         findings.verifyRule(
@@ -143,8 +157,9 @@ final class PriorityCheck implements SiteReplay.Listener {
     private void addPosting(HistoryEvent event) {
         BookFields fields = event.book();
         Book book = new Book(fields.instrumentId(), Objects.requireNonNull(fields.side()));
-        postingsById.put(event.requestId(), new Posting(book, event.requestId()));
-        updatePosting(event.requestId(), posting -> {
+        PostingId id = PostingId.ofRequest(event);
+        postingsById.put(id, new Posting(book, id));
+        updatePosting(id, posting -> {
             posting.setTerms(event);
             posting.minShare = fields.getQuantity(site);
             posting.exempt = fields.minQuantity() > 1;
@@ -153,13 +168,15 @@ final class PriorityCheck implements SiteReplay.Listener {
 
     private void addItems(BookFields fields, int sign) {
         for (BookFields.Item item : fields.listItems()) {
-            updatePosting(item.postingRequestId(), posting -> posting.addShare(sign * item.quantity()));
+            updatePosting(
+                    new PostingId(item.postingAccountId(), item.postingRequestId()),
+                    posting -> posting.addShare(sign * item.quantity()));
         }
     }
 
     /** Applies {@code update} while the posting is outside its book. Ignores the id of an order. */
-    private void updatePosting(long requestId, Consumer<Posting> update) {
-        Posting posting = postingsById.get(requestId);
+    private void updatePosting(PostingId id, Consumer<Posting> update) {
+        Posting posting = postingsById.get(id);
         if (posting != null) {
             NavigableSet<Posting> fillablePostings = getFillablePostings(posting.book);
             fillablePostings.remove(posting);
@@ -172,6 +189,8 @@ final class PriorityCheck implements SiteReplay.Listener {
 
     private NavigableSet<Posting> getFillablePostings(Book book) {
         return fillablePostingsByBook.computeIfAbsent(
-                book, _ -> new TreeSet<>(PRIORITY.thenComparingLong(posting -> posting.requestId)));
+                book,
+                _ -> new TreeSet<>(PRIORITY.thenComparingLong(posting -> posting.id.requestId())
+                        .thenComparingInt(posting -> posting.id.accountId())));
     }
 }

@@ -24,7 +24,7 @@ public record BookFields(
         long indexC,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */
-    public record Item(long postingRequestId, long quantity) {}
+    public record Item(int postingAccountId, long postingRequestId, long quantity) {}
 
     /** Returns the share of {@code owner} in a new posting, or its change in an amend. */
     public long getQuantity(int owner) {

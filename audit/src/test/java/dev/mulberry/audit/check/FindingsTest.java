@@ -206,6 +206,15 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
     }
 
+    @Test
+    void distinguishesPostingsOfTwoAccountsWithOneRequestId() {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addEventWithoutReport(SITE_A, "POSTED", /* accountId= */ 3, post.requestId(), RecordBuilder.PRICE - 1);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
@@ -253,7 +262,8 @@ class FindingsTest {
                         SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
             case MASS_CANCEL_IS_COMPLETE ->
                 () -> {
-                    builder.addMassCancel(SITE_A);
+                    builder.addEventWithoutReport(
+                            SITE_A, "MASS_CANCEL_ACCEPTED", builder.dealer.accountId(), Long.MAX_VALUE, 0);
                     fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
                 };
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);

@@ -106,18 +106,17 @@ final class RecordBuilder {
         addDealerReport(site, type, cancel.requestId(), cancel.targetRequestId(), 0, filledQuantity);
     }
 
-    /** Adds only the event of a mass cancel that covers all of the dealer's requests. */
-    void addMassCancel(int site) {
+    void addEventWithoutReport(int site, String type, int accountId, long requestId, long price) {
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 ++nowNanos,
                 nowNanos,
-                "MASS_CANCEL_ACCEPTED",
-                dealer.accountId(),
-                Long.MAX_VALUE,
+                type,
+                accountId,
+                requestId,
                 0,
                 0,
-                0,
+                price,
                 0,
                 createBookFields(0, 0),
                 history.size()));
