@@ -54,6 +54,13 @@ The Spin model does not cover joins.
 My first version waited for the survivor's `SITE_RETIRED` event, which the engine withholds until the join is complete. The
 replacement now learns of the retirement from heartbeats.
 
+## A replacement that filled its predecessor's share
+
+A closed log moves its site's shares into doubt lazily, posting by posting. The matcher read shares without catching up, because that could
+only raise them. At a replacement it lowers them. In seed 818 an order came before the first scan, and the escrow check stopped the node.
+Scanning everything at the join would block the loop, and change the events of existing logs. The matcher now passes over such a posting,
+under every rules version, so a log that stopped an earlier release can be applied.
+
 ## Replacement after retention
 
 A replacement replays every log from its first event, so it waited forever once one was archived, and the simulator never combined

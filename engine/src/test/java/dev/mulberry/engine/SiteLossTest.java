@@ -6,8 +6,11 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteLossTest extends ThreeSiteFixture {
     @Test
@@ -75,6 +78,34 @@ class SiteLossTest extends ThreeSiteFixture {
         retireSite(c, a);
 
         assertThat(b.buyLocally(3, 30)).isEqualTo(30);
+    }
+
+    /** The order arrives before any site's scan has reached the best posting. */
+    @ParameterizedTest
+    @CsvSource({"IOC, 0, 10", "FOK, 0, 0", "IOC, 2, 10", "FOK, 2, 0"})
+    void replacementNeverFillsItsPredecessorsShare(
+            TimeInForce timeInForce, long postingMinimum, long expectedQuantity) {
+        int postingCount = 20_000;
+        for (int requestId = 1; requestId <= postingCount; requestId++) {
+            a.offer(requestId, requestId == postingCount / 2 ? PRICE - 1 : PRICE + 1, 90, postingMinimum);
+        }
+        venue.advancePastTimeouts();
+        venue.setIsolated(c.site, true);
+        a.commit(a.commands.writeJoinSite(c.site, 1));
+        b.commit(b.commands.writeJoinSite(c.site, 1));
+        b.importFrom(a);
+        a.importFrom(b);
+        TestSite replacement = venue.replaceSite(c.site);
+        replacement.stamping = false;
+        for (int count = 0; count < 12; count++) {
+            replacement.importFrom(a, 0, count % 3, 1, a.getLog(count % 3).size());
+        }
+
+        replacement.stamping = true;
+        replacement.offer(postingCount + 1, 30);
+        replacement.buy(postingCount + 2, timeInForce, 20);
+
+        assertThat(replacement.sumFills(postingCount + 2)).isEqualTo(expectedQuantity);
     }
 
     @Test

@@ -137,7 +137,15 @@ public final class Escrow {
         setFlag(posting, Postings.FLAG_STOPPED, true);
     }
 
-    /** Brings a posting that was not obtained from {@link #findPosting} up to date. This site's share can only grow. */
+    /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
+    public boolean hasPredecessorBalances(int posting) {
+        return transitions.hasClosure(localSite, table.getInt(posting, Postings.TRANSITION_COUNT));
+    }
+
+    /**
+     * Brings a posting that was not obtained from {@link #findPosting} up to date. This site's share can only grow, unless it
+     * {@link #hasPredecessorBalances}.
+     */
     public void applyTransitions(int posting) {
         int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
         if (seenCount == transitions.getCount()) {

@@ -10,6 +10,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.state.SumTrees;
 import java.util.function.IntConsumer;
 
@@ -27,6 +28,8 @@ public final class Matcher {
     private static final int FILL_LIMIT_RULES_VERSION = 3;
 
     private final Controls controls;
+    private final Membership membership;
+    private final int localSite;
     private final Books books;
     private final Postings postings;
     private final SumTrees trees;
@@ -37,6 +40,8 @@ public final class Matcher {
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, IntConsumer fillHandler) {
         controls = state.controls();
+        membership = state.membership();
+        localSite = state.getLocalSite();
         books = state.books();
         postings = state.postings();
         trees = postings.getTrees();
@@ -48,7 +53,7 @@ public final class Matcher {
     /** Fills as much of {@code order} as possible, or nothing if it cannot reach its required quantity. */
     public void matchOrder(Order order) {
         long required = order.getRequiredQuantity();
-        if (required > 1 && (computeFillable(order) < required || exceedsFillLimit(order))) {
+        if (required > 1 && (!isFillable(order) || exceedsFillLimit(order))) {
             return;
         }
         long filled = walkPostings(order, Integer.MAX_VALUE, /* execute= */ true);
@@ -64,14 +69,18 @@ public final class Matcher {
         return required > MAX_FILLS_TO_MINIMUM
                 && trees.getTotal(order.getBook(), Postings.WEIGHT_OFFERED) > MAX_FILLS_TO_MINIMUM
                 && controls.getRulesVersion() >= FILL_LIMIT_RULES_VERSION
-                && computeFillable(order) >= required
+                && isFillable(order)
                 && walkPostings(order, MAX_FILLS_TO_MINIMUM, /* execute= */ false) < required;
     }
 
-    private long computeFillable(Order order) {
-        return books.hasMinimums(order.getBook())
-                ? walkPostings(order, Integer.MAX_VALUE, /* execute= */ false)
-                : trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank());
+    private boolean isFillable(Order order) {
+        long required = order.getRequiredQuantity();
+        if (trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank()) < required) {
+            return false;
+        }
+        // The sum ignores the postings' minimums, and at a replacement site it can include the predecessor's shares.
+        boolean isSumExact = !books.hasMinimums(order.getBook()) && membership.getIncarnation(localSite) == 0;
+        return isSumExact || walkPostings(order, Integer.MAX_VALUE, /* execute= */ false) >= required;
     }
 
     /** Returns the quantity that the order takes in up to {@code maxFillCount} fills, and logs them if {@code execute} is set. */
@@ -86,14 +95,14 @@ public final class Matcher {
                 && fillCount < maxFillCount
                 && skippedCount < MAX_SKIPPED_POSTINGS) {
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
-            if (escrow.isValidFillSize(posting, quantity)) {
+            if (!escrow.isValidFillSize(posting, quantity)) {
+                skippedCount++;
+            } else if (!escrow.hasPredecessorBalances(posting)) {
                 remaining -= quantity;
                 fillCount++;
                 if (execute) {
                     logFill(order, posting, quantity);
                 }
-            } else {
-                skippedCount++;
             }
             posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining) : NO_ROW;
         }
