@@ -110,4 +110,5 @@ The cluster and its generator keep 30 vCPUs busy. Variants in the cluster, switc
 | The same, second run | 3.95, 16.4 | 3.70, 15.4 | |
 | The same, third run | 2.55, 7.45 | 2.75, 9.35 | |
 
-In all three, the commit itself was 0.05 ms faster at p50.
+In all three, the commit itself was 0.05 ms faster at p50. On a noisy host, a spinner that kept those two CPUs awake halved the commit's p50 (0.95 to
+0.45 ms), but proposal to application went from 6.4 and 16.3 to 5.0 and 16.7, so it was dropped.

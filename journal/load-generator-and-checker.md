@@ -58,3 +58,17 @@ CPU time, so we infer that the host was suspended and its wall clock stepped. Th
 times. It now measures such a step, allows for it, and reports it as `host_clock_step_ms`.
 A step of 30 s on a VM reproduced the stall, the elections and the false violations. That shows the mechanism, not that it caused
 the first run.
+
+## An unfamiliar trace
+
+A random trace of 140,000 requests/s, with DAY orders, minimums and every account at all sites, had a p99 of about 300 ms in its first second.
+We suspected the nodes' warm-up, but they hit only two new branches. The generator's own warm-up has no DAY order, so its event loops were
+deoptimized at the open. Its JVM now compiles without uncommon traps. Alternating checked runs, in ms:
+
+| Load | Generator lag p99, with traps | Without | Fill p99, with traps | Without |
+|---|---|---|---|---|
+| The trace, two pairs | 162, 7.2 | 2.2, 2.0 | 303, 103 | 24, 304 |
+| `open` at 150,000 orders/s, one pair | 7.0 | 7.6 | 46 | 40 |
+
+The run with 304 had a stall of 402 ms and unplanned elections, whose cause was not found. With this trace the three CPUs of the
+background threads were saturated.
