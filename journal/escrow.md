@@ -70,3 +70,5 @@ tombstone for that.
 My first version remembered any id. `CommandFuzzTest` then showed that one mass cancel with a wild id barred its account at every site.
 
 The same entry catches a posting that another site accepted before it heard. That site cancels it too, unless it is lost first.
+I first let the entry expire after 20 s like any other. The audit on virtual machines then filled a posting that was imported 24 s late, after
+its site's power loss. The entry now stays until every site has acknowledged the mass cancel.

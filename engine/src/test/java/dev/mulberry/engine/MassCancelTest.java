@@ -6,6 +6,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,31 @@ class MassCancelTest extends ThreeSiteFixture {
         assertThat(c.findEvents(EventType.CANCELLED))
                 .isNotEmpty()
                 .allMatch(event -> event.getRequestId() == MASS_CANCEL_ID);
+    }
+
+    /** The table evicts by age with a retention of 0, and otherwise when it is full. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000_000_000_000L})
+    void postingIsCancelledHoweverLongItsSiteWasCutOff(long retentionNanos) {
+        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, retentionNanos, 256));
+        TestSite cutOffSite = smallVenue.getSite(1);
+        List<TestSite> otherSites = List.of(smallVenue.getSite(0), smallVenue.getSite(2));
+        cutOffSite.offer(1, 90);
+        smallVenue.setIsolated(cutOffSite.site, true);
+        for (int instrumentId = 0; instrumentId < 20; instrumentId++) {
+            sendMassCancel(otherSites.getFirst(), DEALER, instrumentId);
+        }
+        for (long requestId = 100; requestId < 500; requestId++) {
+            for (TestSite site : otherSites) {
+                site.buyLocally(requestId, 1);
+            }
+            smallVenue.advance(20);
+        }
+
+        for (TestSite site : otherSites) {
+            site.importFrom(cutOffSite);
+            assertThat(site.buyLocally(500, 1)).isZero();
+        }
     }
 
     @Test

@@ -1,7 +1,10 @@
 package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
@@ -41,6 +44,12 @@ public final class RequestTable {
     /** In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and instrument. */
     private static final long MASS_CANCEL_KEY = 0;
 
+    /** Likewise marks the entry that locates that mass cancel's event, as {@code index * MAX_SITE_COUNT + origin}. */
+    private static final long MASS_CANCEL_EVENT_KEY = -1;
+
+    /** Bounds one step. A full table drops an unacknowledged mass cancel only after this many such entries in a row. */
+    private static final int MAX_RENEWALS_PER_APPEND = 4096;
+
     /** 1,000 s for ids in microseconds. */
     private static final long MAX_MASS_CANCEL_LEAD = 1_000_000_000;
 
@@ -57,13 +66,17 @@ public final class RequestTable {
     private final Scalar highestMassCancelId;
 
     private final ShardClock clock;
+    private final OriginLogs logs;
+    private final Membership membership;
     private final EngineSettings settings;
 
-    RequestTable(StateStore store, ShardClock clock, EngineSettings settings) {
+    RequestTable(StateStore store, ShardClock clock, OriginLogs logs, Membership membership, EngineSettings settings) {
         entries = new RecentTable(store, settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable(2);
         highestMassCancelId = store.createTrailingScalar();
         this.clock = clock;
+        this.logs = logs;
+        this.membership = membership;
         this.settings = settings;
     }
 
@@ -102,14 +115,21 @@ public final class RequestTable {
     /**
      * Keeps the postings and orders below {@code requestId} from ever running: by this entry, and then by the floor. It ignores
      * an id far above both the clock and the account's other ids, which would bar the account for good.
+     *
+     * @param origin the site whose log has the mass cancel as its last event
      */
-    public void addMassCancel(int accountId, long requestId, int instrumentId) {
+    public void addMassCancel(int origin, int accountId, long requestId, int instrumentId) {
         long referenceId =
                 Math.max(TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()), accounts.get(accountId, HIGHEST_ID));
         if (requestId - referenceId < MAX_MASS_CANCEL_LEAD && requestId > findMassCancelId(accountId, instrumentId)) {
             raiseHighestId(accountId, requestId);
             highestMassCancelId.set(Math.max(highestMassCancelId.get(), requestId));
             appendEntry(accountId, MASS_CANCEL_KEY, instrumentId, requestId);
+            appendEntry(
+                    accountId,
+                    MASS_CANCEL_EVENT_KEY,
+                    instrumentId,
+                    logs.getLastIndex(origin) * Protocol.MAX_SITE_COUNT + origin);
         }
     }
 
@@ -139,7 +159,7 @@ public final class RequestTable {
     }
 
     private long findValue(int accountId, long requestId, int instrumentId) {
-        if (requestId > accounts.get(accountId, HIGHEST_ID)) {
+        if (requestId > accounts.get(accountId, HIGHEST_ID) || requestId <= MASS_CANCEL_KEY) {
             return RecentTable.ABSENT;
         }
         return entries.find(RequestRows.packIds(accountId, instrumentId), requestId);
@@ -147,15 +167,43 @@ public final class RequestTable {
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
         for (int count = 0; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
-            long oldestId = entries.getOldestSecondKey();
-            raiseFloor(
-                    RequestRows.unpackAccountId(entries.getOldestFirstKey()),
-                    oldestId == MASS_CANCEL_KEY ? entries.getOldestValue() - 1 : oldestId);
-            entries.evictOldest();
+            evictOldest(/* mayRenew= */ true);
+        }
+        for (int count = 0; entries.getCount() == settings.maxRetainedRequests(); count++) {
+            evictOldest(count < MAX_RENEWALS_PER_APPEND);
         }
         raiseHighestId(accountId, requestId);
-        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, (int)
-                (clock.getShardTimeNanos() >> TIME_SHIFT));
+        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, getEntryTime());
+    }
+
+    /** A mass cancel is appended again until every site has acknowledged it, because until then its targets can be imported. */
+    private void evictOldest(boolean mayRenew) {
+        long packedIds = entries.getOldestFirstKey();
+        long requestId = entries.getOldestSecondKey();
+        long value = entries.getOldestValue();
+        boolean renew = requestId <= MASS_CANCEL_KEY
+                && mayRenew
+                && entries.find(packedIds, requestId) == value
+                && hasUnacknowledgedMassCancel(packedIds);
+        raiseFloor(RequestRows.unpackAccountId(packedIds), requestId == MASS_CANCEL_KEY ? value - 1 : requestId);
+        entries.evictOldest();
+        if (renew) {
+            entries.append(packedIds, requestId, value, getEntryTime());
+        }
+    }
+
+    private boolean hasUnacknowledgedMassCancel(long packedIds) {
+        long event = entries.find(packedIds, MASS_CANCEL_EVENT_KEY);
+        if (event == RecentTable.ABSENT) {
+            return false;
+        }
+        int acknowledgingSites =
+                logs.getAcknowledgingSites((int) (event % Protocol.MAX_SITE_COUNT), event / Protocol.MAX_SITE_COUNT);
+        return (membership.getLoggingSites() & ~acknowledgingSites) != Sites.EMPTY_SET;
+    }
+
+    private int getEntryTime() {
+        return (int) (clock.getShardTimeNanos() >> TIME_SHIFT);
     }
 
     private boolean isEvictionDue() {

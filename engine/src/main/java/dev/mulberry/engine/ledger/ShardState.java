@@ -49,7 +49,7 @@ public record ShardState(
                 escrow,
                 new Reserves(store, logs, membership, escrow, site),
                 new PendingRequests(store, logs, transitions, site),
-                new RequestTable(store, clock, settings),
+                new RequestTable(store, clock, logs, membership, settings),
                 new RecentTransfers(store, logs, membership));
     }
 

@@ -102,7 +102,8 @@ final class Cancels {
     void reviewCancel(int row, Request cancel) {
         int postingSite = pending.getPostingSite(row);
         int acknowledgingSites = pending.getAcknowledgingSites(row);
-        int awaitedSites = pending.isTombstone(row) ? getLoggingSites() & ~acknowledgingSites : Sites.EMPTY_SET;
+        int awaitedSites =
+                pending.isTombstone(row) ? state.membership().getLoggingSites() & ~acknowledgingSites : Sites.EMPTY_SET;
         boolean undecided = false;
         long filled = Protocol.UNKNOWN_QUANTITY;
         for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
@@ -153,7 +154,7 @@ final class Cancels {
                 awaitedSites |= Sites.toSet(site);
             }
         }
-        return awaitedSites & getLoggingSites() & ~stoppedSites;
+        return awaitedSites & state.membership().getLoggingSites() & ~stoppedSites;
     }
 
     /** A fence needs the third site's vote too. If that vote follows the cancel, it carries the cancel with it. */
@@ -162,14 +163,6 @@ final class Cancels {
         return escrow.getReserve(posting, custodian) > 0
                 && (!Sites.contains(stoppedSites, otherVoter)
                         || state.reserves().hasVoted(otherVoter, custodian));
-    }
-
-    private int getLoggingSites() {
-        int sites = Sites.EMPTY_SET;
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            sites |= state.membership().mayLogEvents(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
-        }
-        return sites;
     }
 
     private int findFirstPosting(Request cancel) {

@@ -70,7 +70,7 @@ public final class MassCancels {
 
     void addJob(int origin, int accountId, long requestId, int instrumentId) {
         if (requestId != UNSOLICITED && state.controls().getRulesVersion() >= LATE_TARGET_RULES_VERSION) {
-            state.requests().addMassCancel(accountId, requestId, instrumentId);
+            state.requests().addMassCancel(origin, accountId, requestId, instrumentId);
         }
         boolean hasTargets = postings.getAccountLists().getSize(accountId) > 0
                 || orders.getAccountLists().getSize(accountId) > 0;

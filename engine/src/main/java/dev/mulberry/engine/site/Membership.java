@@ -73,6 +73,15 @@ public final class Membership {
         return site < siteCount && (!isClosed(site) || sites.getInt(site, JOIN_VOTERS) != Sites.EMPTY_SET);
     }
 
+    /** Returns the set of sites that {@link #mayLogEvents}. */
+    public int getLoggingSites() {
+        int loggingSites = Sites.EMPTY_SET;
+        for (int site = 0; site < siteCount; site++) {
+            loggingSites |= mayLogEvents(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        return loggingSites;
+    }
+
     /** Returns whether a peer of {@code site} is closed, and {@code site} has not logged its replacement. */
     public boolean hasClosedPeer(int site) {
         return awaitsJoinVote(Sites.getFirstPeer(site), site) || awaitsJoinVote(Sites.getSecondPeer(site), site);
