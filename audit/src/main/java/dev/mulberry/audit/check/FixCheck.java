@@ -68,9 +68,7 @@ final class FixCheck {
     private void checkFills(
             List<HistoryEvent> history, Predicate<Fields> fillFilter, Rule historyRule, Rule confirmationRule) {
         Set<Trade> unreportedTrades = history.stream()
-                .filter(event -> event.isFill()
-                        && (event.accountId() == session.accountId()
-                                || event.postingAccountId() == session.accountId()))
+                .filter(event -> event.isFillOf(session.accountId()))
                 .map(event -> new Trade(event.eventId().toString(), event.price(), event.quantity()))
                 .collect(Collectors.toCollection(HashSet::new));
         Map<String, List<Fields>> bustsByExecId =

@@ -12,8 +12,11 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Compares the final history with the other reads of it, and with the reports that sessions received. */
 final class HistoryCheck {
@@ -100,7 +103,17 @@ final class HistoryCheck {
         findings.verifyRule(
                 Rule.NO_FILL_IS_MISSED,
                 missedCount <= 0 || !session.subscribed(),
-                () -> "a session of account " + session.accountId() + " missed " + missedCount + " fills");
+                () -> "a session of account " + session.accountId() + " missed the fills " + listMissedFills(session));
+    }
+
+    private List<HistoryEvent> listMissedFills(SessionLog session) {
+        Set<EventId> receivedIds = session.observations().stream()
+                .filter(Received.class::isInstance)
+                .map(observation -> ((Received) observation).report().eventId())
+                .collect(Collectors.toSet());
+        return shard.history().stream()
+                .filter(event -> event.isFillOf(session.accountId()) && !receivedIds.contains(event.eventId()))
+                .toList();
     }
 
     private static boolean matchesEvent(Report report, HistoryEvent event) {

@@ -68,6 +68,10 @@ public record HistoryEvent(
         return type.equals("FILL");
     }
 
+    public boolean isFillOf(int partyAccountId) {
+        return isFill() && (accountId == partyAccountId || postingAccountId == partyAccountId);
+    }
+
     public static long computeHash(HistoryPage.Event event) {
         return event.timestamp() * HASH_MULTIPLIER + event.hashCode();
     }
