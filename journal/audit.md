@@ -222,11 +222,81 @@ Before the freeze, four of six runs at 4,000 to 6,000 requests/s failed, with th
 | 5: events within the clock bound | 11,526,498 | 5,947,916 |
 | Orders within their limits; postings cancelled on disconnect; FIX fills that match the history | 2,597; 304; 12,374 | 2,506; 96; 10,034 |
 
+The late cancels were on two quiet shards of a site that was recovering from a power loss. Both guesses of the time, a report stream that had not
+started and logons during the warm-up, were wrong ([client-failover.md](client-failover.md#a-stall-in-one-direction)).
+
+## The audit of 0.4.0
+
+A fourth reviewer added 8 rules, 47 in all: for price-time priority, mass cancels, exports, placement and FIX drop copies. The new faults are
+stalled client connections, fixed schedules and a node-by-node upgrade. No run showed an oversell or diverged histories, or lost a fill from the history.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A session stayed on a connection that delivered reports but no requests | A proxy: 79 of 7,694 cancels late. After the first fix, a dealer with large reads: 2,117 of 256,016 | Other input stops counting 1.5 s after an unanswered request |
+| A cut between a gateway and one leader held cancels for the whole cut | Code. The first fix moved sessions for ever if there was no leader, and kept each in memory | The session is logged out once. Such a cut on VMs then delayed cancels by 2.8 s at most |
+| A cancel was refused for good at a node that lacked its instrument, and an older mass cancel could replace a newer one in the library | Code | It is retried; the larger id stays |
+| A post or order that was in flight ran after the mass cancel that covered it | Code, then 5,527 violations at peak. One posting still filled 17 s later | Every site remembers the mass cancel |
+| That memory ended after 20 s, so a posting that was imported after a longer outage filled | 7 fills on VMs; 137 after a partition of 35 s on one host | It lasts until every site has acknowledged the mass cancel |
+| No survivor could continue an export from a site that was then lost. The manual only said that digests could differ | `--after` and `--same-range-as` failed at both survivors | Unconfirmed `IMPORTED` events are not stable. The audit's exemption for them is gone |
+| A replacement site matched against its predecessor's share, which stopped its replicas | Seed 818, 1 of 5,000 | It passes over such postings |
+| A FIX gateway with a fast clock omitted fills for up to two minutes after a first logon | Code | The clock filters only a replay from the beginning |
+| A mass cancel missed the postings of a process with a faster clock | Code. The first fix made two slower processes draw the same id | Ids follow the account's reports with an offset |
+| A repeated command printed a rejection although its first copy may have run; the directory of new secrets was not synced | Code | `OUTCOME_UNKNOWN`; it is synced |
+| The loss of a site could split a match of over 1 MB | A stated limit | Such an order expires |
+
+Three of these came from rereading a caveat or a one-line promise. The mass cancel had no rule in three audits, although every run sent some.
+The review of the structure found class names with several meanings, verb-only method names, and methods that only tests called.
+The memory holder, the SNTP client and the TLS key limit were read again without a finding, but not against their specifications.
+
+### Wrong guesses
+
+- The recovery of a site does not delay cancels: `audit/faults/site-restart.csv` repeats that schedule on one host, with 1.4 s at most.
+- The priority check raised three false alarms. It knew neither cancels that precede their posting, nor cancels that overtake a backlog. And it
+  named a posting by its request id alone, which the FIX gateway and the recorder can both draw. That the last caused the five violations on
+  VMs is an inference, because that history was not kept. A unit test reproduces the alarm.
+- One of a stalled account's two sessions traded before the other had subscribed. This is the likely cause of two missed fills, also an
+  inference. The recorder now waits, and the check names each fill that is missed.
+
+### Changed tests
+
+None is weaker. `FixGatewayTest` and `VenueSessionTest` shorten their nodes' warm-up, and `FakeSite` gives its reports an instrument.
+
+### Runs
+
+The VM schedule was rebuilt from the logs of the run that had failed, with the same machines, settings and seed, and a cut between two nodes of
+one site was added. Peak runs asked for 150,000 requests/s. "The fix" is the one that keeps a mass cancel until it is acknowledged.
+
+| Commit | Test bed | Seed and faults | Requests/s sent | Result |
+|---|---|---|---|---|
+| aa74d69 | VMs | 2: power loss of a node and a site, a clock 2 s fast, a full disk, two partitions | 136,000 | **Failed:** 5 alarms of the priority check |
+| aa74d69 | Simulator | 7,000 seeds | | **Failed:** seed 818 |
+| d847ab6 | VMs | 2, as above | 134,000 | **Failed:** 7 fills after a mass cancel |
+| d847ab6 | One host | 3; 4, with site b lost. Both with 960 accounts | 95,000; 96,000 | Passed |
+| d847ab6 | One host | 84, with stalls | 162,000 | **Failed:** the two missed fills |
+| d847ab6 | One host | 85, `long-partition.csv` | 42,000 | **Failed:** 137 violations of the mass cancel rule |
+| d847ab6 | One host | 82, an upgrade from 0.3.0 | 10,000 | **Failed:** 2 orders rested after their mass cancel. Their site still had a node of 0.3.0, and so its rules |
+| d847ab6 | One host | 72, groups of five with a replaced site, stalls and exports; 83, placement; 81, an export at a lost site; 73, retention | 3,000 to 5,000 | Passed |
+| d847ab6 | Simulator | 15,000 seeds | | Passed; 14 of 14 planted bugs caught, each within 206 seeds |
+| With the fix | One host | 85; 84, with the corrected recorder | 42,000; peak | Passed |
+| With the fix | Simulator | 10,000 seeds | | Passed |
+
+Before these, four of ten runs on one host failed, with the faults and false alarms above.
+
+| Checks on d847ab6 | VMs | One host, seed 4 |
+|---|---|---|
+| 1: posting states within their quantity | 4,634,219 | 3,376,106 |
+| 2: reports in the final history; confirmed fill reports of the lost site kept | 19,506,577; none | 11,554,019; 3,097,383 |
+| 3: events identical at every live site | 13,213,100 | 6,962,168 |
+| 4: cancels, none refused; the longest delay, of 5 s allowed | 301,266; 2.5 s | 153,407; 1.1 s |
+| 4: starts and fills checked against mass cancels; violations | 2,766,580; **7** | 631,603; 0 |
+| 5: events within the clock bound | 10,744,316 | 5,197,970 |
+| Fills in price-time priority; checks of drop copies | 4,068,692; 92,720 | 2,955,228; 16,528 |
+
 ### Open
 
-- **Late cancels at a recovering site.** The last run on VMs violated `CANCEL_IS_LOCAL` and no other rule. The three printed examples were
-  on two quiet shards of site b. They were answered after 5.7 to 8.1 s, and all were stamped within 32 ms. That site's third node had
-  rejoined 7 s earlier, after the power loss, and was still warming up, while a partition of site a was ending. No loop iteration at
-  site b took over 1 s. The cause is unknown. Two untested candidates: a cancel waits until its session's report stream has started
-  (`CommandQueue.addCommand`), and a node takes logons during its warm-up. The same faults on 08a9977 made no cancel late.
-- Seed 60 left nothing unsold in two more runs, so its failure on 0.1.0 stays unexplained.
+- **No full pass has been clean.** The last fix has not run on VMs, and only two of the runs on one host were repeated with it.
+- **A session waits for a hung standby.** In seed 84 a connection stalled while one node of its site was paused, and cancels were delayed by 4.7 s, until that node
+  resumed. By the code, a session keeps a silent standby for 10 s and does not try a third node. A longer pause would violate `CANCEL_IS_LOCAL`.
+- Not audited: JSONL exports and `--through`, an operator's drop copy, `node attest`, NTP servers, the upgrade of a FIX gateway, clients of 0.3.0,
+  and priority among waiting orders or over the postings that the check exempts.
+- Seed 60's failure on 0.1.0 stays unexplained.
