@@ -90,6 +90,9 @@ kept the session there for the whole cut. The gateway now logs out a session who
 for ever when a shard had no leader at all, and kept every closed session in memory with its copy of the cancel. Relaying through a third
 node would serve orders too, which are still refused there, but needs a new message.
 
+One audit run stalled a connection while its standby's node was paused, and a cancel took 4.7 s. The session would have tried the third
+node only after 10 s. It now does after 3 s; a shorter timeout would turn a pause of the whole site into thousands of handshakes.
+
 ## A kill at the peak
 
 One unchecked run at 150,000 orders/s killed a node of a site that was not the hot one. The sessions and leaders had moved within

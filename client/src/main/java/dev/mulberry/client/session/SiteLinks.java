@@ -45,6 +45,9 @@ final class SiteLinks implements GatewayLink.Owner {
     /** If both links raced for the first logon, the node with the fastest handshakes would get most of the sessions. */
     private static final long FIRST_LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A spare that is silent for this long, while the primary is too, gives way to another node. Shorter pauses cost no handshake. */
+    private static final long SILENT_SPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** One node's refusal may come from its own stale data or bad certificate, so this many nodes must agree. */
     private static final int REFUSALS_UNTIL_FAILURE = 3;
 
@@ -291,6 +294,9 @@ final class SiteLinks implements GatewayLink.Owner {
             if (nowNanos < dueNanos) {
                 return dueNanos;
             }
+            spare = openLink();
+        } else if (suspect && spare.getHeartbeatAgeNanos(nowNanos) > SILENT_SPARE_TIMEOUT_NANOS) {
+            closeSpare();
             spare = openLink();
         } else if (suspect && !spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {
             spare.sendHeartbeat(nowNanos);

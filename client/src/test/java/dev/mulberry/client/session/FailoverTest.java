@@ -181,6 +181,18 @@ class FailoverTest extends SessionFixture {
     }
 
     @Test
+    void triesTheThirdNodeWhenItsConnectionStallsWhileTheStandbyIsPaused() {
+        startSession(OPTIONS);
+        site.getActive().stalledStepCount = Integer.MAX_VALUE;
+        site.nodeStates[site.connections.get(1).nodeIndex] = NodeState.PAUSED;
+        sendRequest(new Cancel(2, BOND, 1));
+
+        advanceMillis(3_200);
+
+        assertThat(site.getActive().requestIds).containsExactly(2L);
+    }
+
+    @Test
     void backsOffWhileTheSiteIsDownAndReturnsWithIt() {
         startSession(OPTIONS);
         Arrays.fill(site.nodeStates, NodeState.DOWN);
