@@ -292,11 +292,41 @@ Before these, four of ten runs on one host failed, with the faults and false ala
 | 5: events within the clock bound | 10,744,316 | 5,197,970 |
 | Fills in price-time priority; checks of drop copies | 4,068,692; 92,720 | 2,955,228; 16,528 |
 
+### The final commit
+
+A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, checker and options. The servers' VMs had five cores instead of six.
+
+| Test bed | Seed and faults | Requests/s sent | Longest cancel delay | Result |
+|---|---|---|---|---|
+| VMs | 2, as above | 146,000 | 4.0 s | Passed |
+| One host | 4, with site b lost after the load had ended | 99,000 | 0.5 s | Passed |
+| One host | 84, with stalls | 162,000 | 1.8 s | Passed |
+| One host | 85, `long-partition.csv` | 42,000 | 44 ms | Passed |
+| One host | 72, groups of five, with site c lost under load and replaced | 4,400 | 1.4 s | Passed |
+| One host | 81, an export at a lost site | 3,300 | 0 | Passed |
+| Simulator | Seeds 1 to 4,000 | | | Passed |
+
+| Checks on b0ee8f4, with no violation | VMs | One host, seed 4 |
+|---|---|---|
+| 1: posting states within their quantity | 5,473,948 | 3,414,513 |
+| 2: reports in the final history; confirmed fill reports of the lost site kept | 22,191,876; none | 11,783,868; 3,114,327 |
+| 3: events identical at every live site | 14,497,887 | 7,102,103 |
+| 4: cancels, none refused | 334,686 | 156,572 |
+| 4: starts and fills checked against mass cancels | 3,190,212 | 631,673 |
+| 5: events within the clock bound | 11,835,154 | 5,341,654 |
+| Fills in price-time priority; checks of drop copies | 4,819,030; 103,546 | 3,002,881; 15,702 |
+
 ### Open
 
-- **No full pass has been clean.** The last fix has not run on VMs, and only two of the runs on one host were repeated with it.
-- **A session waits for a hung standby.** In seed 84 a connection stalled while one node of its site was paused, and cancels were delayed by 4.7 s, until that node
-  resumed. By the code, a session keeps a silent standby for 10 s and does not try a third node. A longer pause would violate `CANCEL_IS_LOCAL`.
+- **A session waits 10 s for a standby that hangs before its logon.** An earlier run of seed 84 delayed cancels by 4.7 s, because a connection stalled
+  while the standby's node was paused. b0ee8f4 replaces a standby whose heartbeat is unanswered for 3 s, but a link sends no heartbeat until it
+  has logged on. Against `FakeSite`, a cancel reached a node after 3.1 s if the standby had logged on. It took 10.0 s if the connection stalled
+  just after a failover and the new standby was opened to a paused node. That would violate `CANCEL_IS_LOCAL`; no audit run showed it.
+- **The delay of 4.0 s on VMs is unexplained.** It affected 229 cancels at site b, while that site was recovering from its power loss and site a was
+  cut off. They were answered within about 0.5 s of the partition's end, so a longer partition might exceed the 5 s limit.
+- **No site was lost under peak load.** In seed 4 the loss followed the recovery of three restarted nodes, and so began 17 s after the load had ended.
+  The run on d847ab6 was alike. `CUT_OFF_IS_REPORTED` had no checks in either, 673 in seed 72 and 18 in seed 81.
+- Not repeated on b0ee8f4: seeds 3, 73 (retention), 83 (placement) and 82 (the upgrade, which failed on d847ab6), and the planted bugs.
 - Not audited: JSONL exports and `--through`, an operator's drop copy, `node attest`, NTP servers, the upgrade of a FIX gateway, clients of 0.3.0,
   and priority among waiting orders or over the postings that the check exempts.
 - Seed 60's failure on 0.1.0 stays unexplained.
