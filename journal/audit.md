@@ -324,8 +324,9 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
   just after a failover and the new standby was opened to a paused node. That would violate `CANCEL_IS_LOCAL`; no audit run showed it.
 - **The delay of 4.0 s on VMs is unexplained.** It affected 229 cancels at site b, while that site was recovering from its power loss and site a was
   cut off. They were answered within about 0.5 s of the partition's end, so a longer partition might exceed the 5 s limit.
-- **No site was lost under peak load.** In seed 4 the loss followed the recovery of three restarted nodes, and so began 17 s after the load had ended.
-  The run on d847ab6 was alike. `CUT_OFF_IS_REPORTED` had no checks in either, 673 in seed 72 and 18 in seed 81.
+- **With random faults, `--lose-site` can come too late.** In seed 4 the loss followed the recovery of three restarted nodes, and so began 17 s after
+  the load had ended. The run on d847ab6 was alike. An author, not the reviewer, then ran the unchanged audit with one pause as its `--faults`
+  schedule and 96 accounts. Site b was erased 14 s into 45 s at 137,000 requests/s, and the run passed, with 811,800 checks of confirmed fills and 7,652 of cut-offs.
 - Not repeated on b0ee8f4: seeds 3, 73 (retention), 83 (placement) and 82 (the upgrade, which failed on d847ab6), and the planted bugs.
 - Not audited: JSONL exports and `--through`, an operator's drop copy, `node attest`, NTP servers, the upgrade of a FIX gateway, clients of 0.3.0,
   and priority among waiting orders or over the postings that the check exempts.
