@@ -248,6 +248,18 @@ Three of these came from rereading a caveat or a one-line promise. The mass canc
 The review of the structure found class names with several meanings, verb-only method names, and methods that only tests called.
 The memory holder, the SNTP client and the TLS key limit were read again without a finding, but not against their specifications.
 
+### Smaller decisions, and their cost
+
+| Change | Reason | Measured alone |
+|---|---|---|
+| A leader logs the confirmed index from its peers' heartbeats | No event acknowledges an idle venue's last `IMPORTED` events, and the next leader must not show a shorter stable history | No. It also adds commands under load |
+| A silent connection inside a site closes after 2.5 s instead of 5 | A gateway has no other path to a leader, so its cancels wait for the reconnection | No |
+| A shard keeps its highest mass cancel id | Otherwise each imported posting of a dealer who also trades locally can cost two searches of up to about 64 entries | No; it follows from the code |
+| A replica publishes its status when its leader changes | A planned handover left the old leader unready for up to 250 ms | In virtual time, all nodes are ready 2 ms after the handover |
+
+Together, the changes through d847ab6 showed no cost at 150,000 orders/s that the noise would not hide. Fill p99 was 8.7, 14.1, 12.3 and 404 ms,
+against 13.9, 12.7, 24 and 48 for 0.3.0, alternately.
+
 ### Wrong guesses
 
 - The recovery of a site does not delay cancels: `audit/faults/site-restart.csv` repeats that schedule on one host, with 1.4 s at most.
