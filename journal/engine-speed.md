@@ -135,7 +135,7 @@ two needs a new rules version.
 
 The deoptimization logs of nine nodes named 13 branches of the engine that the warm-up had never taken. Five were in parking a deep
 book, which is the likely cause of a burst of latency that we had blamed on the number of reviews. Others were the first expiry of a
-request, the first reuse of a page and the first measured round trip. `EngineExercise` now runs three full-size engines for 65 s of
+request, the first reuse of a page and the first measured round trip. `EngineWarmUp` now runs three full-size engines for 65 s of
 virtual time, which costs about 2 s of CPU. In one run each at 150,000 orders/s, the engine's traps under load on nine nodes fell
 from 95 to 11. Nine of those were the first empty queue of parking reviews, whose branch was then removed without another run. The
 effect on latency was not measured alone.

@@ -42,7 +42,7 @@ first 999 seeds failed 123 times:
 | 87 | A release named reserve that a fence had taken, before the lazy scan reached the posting | Every move first brings its posting up to date |
 | 24 | **A flaw in the design above.** C acknowledges a freeze and is lost. Home A logs `SITE_RETIRED` and then retires part of C's share, while B closes C's log and puts that share in doubt. The two do not commute | A home retires nothing from a site that it knows is being retired |
 | 9 | A client sent one id to two sites, and a cancel reported the other posting's total | The site is part of a closed posting's key |
-| 3 | A resting order did not ask again after a donor withheld quota | It asks while quota is obtainable |
+| 3 | A resting order did not ask again after a granter withheld quota | It asks while quota is obtainable |
 
 The always-on checks stopped the engine in the first two. The last fix exposed three ways in which an idle venue never
 fell silent, all with minimums: a site parked what an order was gathering, two sites granted each other the same lots,

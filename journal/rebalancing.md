@@ -44,9 +44,9 @@ filled at once. The discount costs 4 points of FOK fills. The margin gains least
   per 1,000 orders for 0.02 points of local fills on `open`, and nothing on `scarce`. Removed.
 - **Discounting a fraction of an order.** On a quiet book the discount was a few lots, enough to refuse an order for a
   whole posting. Counting whole expected orders only took `blocks` from 3.2% refused to 2.3%.
-- **Retrying 20 ms after the round trip.** A contended block can need three attempts when donors' reserves are locked, and
+- **Retrying 20 ms after the round trip.** A contended block can need three attempts when granters' reserves are locked, and
   the third ended at 254 ms, past the quota wait. With 12 ms, `blocks` went from 3.0% refused to 2.2%.
-- **A donor sent a block's quota twice**, because released reserve counts as its own until the release is acknowledged. The
+- **A granter sent a block's quota twice**, because released reserve counts as its own until the release is acknowledged. The
   fix removed 8% of the transfers on `blocks`.
 - Letting a block queue regardless of the orders ahead of it, and giving share before reserve, changed nothing.
 

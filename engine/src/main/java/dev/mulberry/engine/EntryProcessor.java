@@ -23,7 +23,7 @@ import dev.mulberry.engine.command.SiteContactCommandDecoder;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.policy.OrderProcessor;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.request.Lifecycle;
@@ -50,7 +50,7 @@ final class EntryProcessor {
     private final ShardState state;
     private final EngineListener listener;
     private final EventLog log;
-    private final OrderQueue orderQueue;
+    private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
     private final RequestIntake intake;
     private final Importer importer;
@@ -68,10 +68,10 @@ final class EntryProcessor {
         log = new EventLog(state, listener);
         QuotaMover mover = new QuotaMover(state, log);
         Policies policies = new Policies(state, orders, mover);
-        orderQueue = new OrderQueue(state, log, orders, policies, mover);
+        orderProcessor = new OrderProcessor(state, log, orders, policies, mover);
         lifecycle = new Lifecycle(state, log, orders, mover);
-        intake = new RequestIntake(state, log, listener, policies, orders, orderQueue, lifecycle);
-        importer = new Importer(state, log, listener, orderQueue, lifecycle);
+        intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, lifecycle);
+        importer = new Importer(state, log, listener, orderProcessor, lifecycle);
         controlCommands = new ControlCommands(state, log, intake, lifecycle);
         siteEvents = new SiteEvents(state, log);
     }
@@ -113,7 +113,7 @@ final class EntryProcessor {
         if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
             return nowNanos;
         }
-        return Math.max(nowNanos, Math.min(orderQueue.getNextDeadlineNanos(), lifecycle.getNextScanNanos()));
+        return Math.max(nowNanos, Math.min(orderProcessor.getNextDeadlineNanos(), lifecycle.getNextScanNanos()));
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {
@@ -210,7 +210,7 @@ final class EntryProcessor {
         long nowNanos = state.clock().getShardTimeNanos();
         while (stepBudget > 0) {
             boolean urgent = lifecycle.hasUrgentWork();
-            if ((!urgent && orderQueue.getNextDeadlineNanos() > nowNanos)
+            if ((!urgent && orderProcessor.getNextDeadlineNanos() > nowNanos)
                     || intake.hasDeferredCancel()
                     || !log.canAppend()) {
                 return;
@@ -219,7 +219,7 @@ final class EntryProcessor {
                 lifecycle.runUrgentStep();
                 stepBudget--;
             } else {
-                stepBudget -= orderQueue.runStep();
+                stepBudget -= orderProcessor.runStep();
             }
         }
     }

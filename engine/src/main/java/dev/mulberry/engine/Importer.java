@@ -6,7 +6,7 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.policy.OrderProcessor;
 import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
@@ -36,16 +36,16 @@ final class Importer {
     private final Membership membership;
     private final EventLog log;
     private final EngineListener listener;
-    private final OrderQueue orderQueue;
+    private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
 
-    Importer(ShardState state, EventLog log, EngineListener listener, OrderQueue orderQueue, Lifecycle lifecycle) {
+    Importer(ShardState state, EventLog log, EngineListener listener, OrderProcessor orderProcessor, Lifecycle lifecycle) {
         this.state = state;
         logs = state.logs();
         membership = state.membership();
         this.log = log;
         this.listener = listener;
-        this.orderQueue = orderQueue;
+        this.orderProcessor = orderProcessor;
         this.lifecycle = lifecycle;
     }
 
@@ -122,10 +122,10 @@ final class Importer {
                     || (origin == state.getLocalSite() && !membership.isJoining())) {
                 return ImportResult.REFUSED;
             }
-            int filledBook = orderQueue.findFilledBook(event);
+            int filledBook = orderProcessor.findFilledBook(event);
             log.importEvent(origin, event, runningHashes.getLong(count));
             lifecycle.onImportedEvent(origin, event);
-            orderQueue.onImportedEvent(origin, event, filledBook);
+            orderProcessor.onImportedEvent(origin, event, filledBook);
         }
         return ImportResult.COMPLETE;
     }

@@ -3,7 +3,7 @@ package dev.mulberry.storage;
 import dev.mulberry.storage.file.LocalFileSystem;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistorySettings;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import dev.mulberry.storage.wal.WalAppender;
@@ -77,7 +77,7 @@ final class SharedDiskBenchmark {
     private static void writeHistory(FileSystem disk, int eventRate, long durationNanos) {
         ManualExecutor executor = new ManualExecutor();
         List<ShardHistory> shards = new ArrayList<>();
-        List<LogPosition> positions = Collections.nCopies(ORIGIN_COUNT, LogPosition.START);
+        List<IndexAndHash> positions = Collections.nCopies(ORIGIN_COUNT, IndexAndHash.START);
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             executor.submit(
                     () -> ShardHistory.open(

@@ -213,8 +213,8 @@ public final class Escrow {
         }
     }
 
-    void applyTransfer(int posting, int donor, int recipient, long quantity) {
-        moveBalance(posting, SHARES + donor, SHARES + recipient, quantity);
+    void applyTransfer(int posting, int granter, int recipient, long quantity) {
+        moveBalance(posting, SHARES + granter, SHARES + recipient, quantity);
         verifyAndIndex(posting);
     }
 

@@ -19,7 +19,7 @@ public final class RecentTransfers {
 
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int POSTING = LAYOUT.addLong();
-    private static final int DONOR = LAYOUT.addLong();
+    private static final int GRANTER = LAYOUT.addLong();
     private static final int INDEX = LAYOUT.addLong();
     private static final int RECIPIENT = LAYOUT.addLong();
     private static final int QUANTITY = LAYOUT.addLong();
@@ -47,12 +47,12 @@ public final class RecentTransfers {
         return sums;
     }
 
-    void add(int posting, int donor, long index, int recipient, long quantity) {
+    void add(int posting, int granter, long index, int recipient, long quantity) {
         while (transfers.getCount() == CAPACITY || (!transfers.isEmpty() && !isInFlight(transfers.getHead()))) {
             transfers.removeHead();
         }
         int row = transfers.append(posting);
-        transfers.set(row, DONOR, donor);
+        transfers.set(row, GRANTER, granter);
         transfers.set(row, INDEX, index);
         transfers.set(row, RECIPIENT, recipient);
         transfers.set(row, QUANTITY, quantity);
@@ -60,7 +60,7 @@ public final class RecentTransfers {
 
     private boolean isInFlight(int row) {
         int recipient = transfers.getInt(row, RECIPIENT);
-        int acknowledgingSites = logs.getAcknowledgingSites(transfers.getInt(row, DONOR), transfers.get(row, INDEX));
+        int acknowledgingSites = logs.getAcknowledgingSites(transfers.getInt(row, GRANTER), transfers.get(row, INDEX));
         return !Sites.contains(acknowledgingSites, recipient) && !membership.isClosed(recipient);
     }
 }

@@ -14,7 +14,7 @@ import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.policy.OrderQueue;
+import dev.mulberry.engine.policy.OrderProcessor;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -37,7 +37,7 @@ public final class RequestIntake {
     private final RequestRules rules;
     private final Policies policies;
     private final WaitingOrders orders;
-    private final OrderQueue orderQueue;
+    private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
 
     public RequestIntake(
@@ -46,7 +46,7 @@ public final class RequestIntake {
             EngineListener listener,
             Policies policies,
             WaitingOrders orders,
-            OrderQueue orderQueue,
+            OrderProcessor orderProcessor,
             Lifecycle lifecycle) {
         this.state = state;
         this.log = log;
@@ -54,7 +54,7 @@ public final class RequestIntake {
         rules = new RequestRules(state);
         this.policies = policies;
         this.orders = orders;
-        this.orderQueue = orderQueue;
+        this.orderProcessor = orderProcessor;
         this.lifecycle = lifecycle;
     }
 
@@ -79,7 +79,7 @@ public final class RequestIntake {
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         state.requests().prefetchAccount(request.accountId);
-        orderQueue.prefetchBook(
+        orderProcessor.prefetchBook(
                 state.books().findBook(request.instrumentId, request.side == Side.BUY.value() ? Side.SELL : Side.BUY));
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
@@ -235,7 +235,7 @@ public final class RequestIntake {
                 minQuantity,
                 request.timeInForce == TimeInForce.DAY.value());
         order.setProgress(0, request.quantity, Event.FLAG_FIRST);
-        orderQueue.submitOrder(order, request.timeoutMillis);
+        orderProcessor.submitOrder(order, request.timeoutMillis);
     }
 
     private void runPost() {

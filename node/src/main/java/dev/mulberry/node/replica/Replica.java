@@ -11,7 +11,7 @@ import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.raft.SnapshotMetadata;
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.util.Collections;
@@ -75,13 +75,13 @@ public final class Replica implements ApplyScheduler.Backlog {
                 new SnapshotFile(group, host.getStorage().getSnapshots(), loop.getSnapshotExecutor(), stateMachine);
 
         SnapshotMetadata metadata = loadSnapshot();
-        List<LogPosition> positions = stateMachine.getHistoryPositions();
+        List<IndexAndHash> positions = stateMachine.getHistoryPositions();
         // A damaged snapshot says nothing about where the history ends, so all of the history that is intact is kept.
         this.history = new ReplicaHistory(
                 this,
                 host,
                 metadata == null
-                        ? Collections.nCopies(positions.size(), new LogPosition(Long.MAX_VALUE, 0))
+                        ? Collections.nCopies(positions.size(), new IndexAndHash(Long.MAX_VALUE, 0))
                         : positions);
         history.requirePositions(positions);
         this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, loop.getApplyExecutor());

@@ -10,7 +10,7 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.RunningHash;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistorySettings;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class ReplicaHistory {
     private long requestDeadlineNanos;
 
     /** Opens the files and discards the events after {@code positions}. Blocks. */
-    ReplicaHistory(Replica replica, ReplicaHost host, List<LogPosition> positions) throws IOException {
+    ReplicaHistory(Replica replica, ReplicaHost host, List<IndexAndHash> positions) throws IOException {
         this.replica = replica;
         this.fileSystem = host.getStorage().getFileSystem();
         this.executor = host.getLoopContext().getBackgroundExecutor();
@@ -71,7 +71,7 @@ final class ReplicaHistory {
         return complete;
     }
 
-    void requirePositions(List<LogPosition> positions) {
+    void requirePositions(List<IndexAndHash> positions) {
         Arrays.setAll(requiredIndexes, origin -> positions.get(origin).index());
         updateCompleteness();
     }
@@ -101,7 +101,7 @@ final class ReplicaHistory {
         Arrays.fill(requiredIndexes, 0);
         reopenFiles(() -> {
             ShardHistory.delete(fileSystem, replica.getGroup(), requiredIndexes.length);
-            return openFiles(Collections.nCopies(requiredIndexes.length, LogPosition.START));
+            return openFiles(Collections.nCopies(requiredIndexes.length, IndexAndHash.START));
         });
     }
 
@@ -206,9 +206,9 @@ final class ReplicaHistory {
 
     private void onDamage() {
         replica.incrementCounter("history_damaged");
-        List<LogPosition> positions = IntStream.range(0, requiredIndexes.length)
+        List<IndexAndHash> positions = IntStream.range(0, requiredIndexes.length)
                 .mapToObj(files::getLog)
-                .map(log -> new LogPosition(log.getLastIndex(), log.getRunningHash()))
+                .map(log -> new IndexAndHash(log.getLastIndex(), log.getRunningHash()))
                 .toList();
         reopenFiles(() -> openFiles(positions));
     }
@@ -226,7 +226,7 @@ final class ReplicaHistory {
         });
     }
 
-    private ShardHistory openFiles(List<LogPosition> positions) throws IOException {
+    private ShardHistory openFiles(List<IndexAndHash> positions) throws IOException {
         return ShardHistory.open(fileSystem, executor, settings, replica.getGroup(), positions, this::onDamage);
     }
 }

@@ -1,6 +1,6 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +37,7 @@ public interface ReplicatedStateMachine {
     void resetState();
 
     /** Returns the end of each origin log that the applied entries have produced, or none if it keeps no history. */
-    default List<LogPosition> getHistoryPositions() {
+    default List<IndexAndHash> getHistoryPositions() {
         return List.of();
     }
 

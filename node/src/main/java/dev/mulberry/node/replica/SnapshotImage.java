@@ -1,7 +1,7 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.raft.SnapshotMetadata;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -16,12 +16,12 @@ import java.util.List;
  * @param historyPositions the end of each origin log at the snapshot's index
  * @param installState replaces the state machine's live state with the snapshot's
  */
-record SnapshotImage(SnapshotMetadata metadata, List<LogPosition> historyPositions, Runnable installState) {
+record SnapshotImage(SnapshotMetadata metadata, List<IndexAndHash> historyPositions, Runnable installState) {
     private static final int FORMAT_VERSION = 1;
 
     /** Returns the writer that serializes a captured state in the background. */
     static SnapshotStore.ContentWriter createWriter(
-            SnapshotMetadata metadata, List<LogPosition> positions, ReplicatedStateMachine.Snapshot state) {
+            SnapshotMetadata metadata, List<IndexAndHash> positions, ReplicatedStateMachine.Snapshot state) {
         return output -> {
             DataOutputStream header = new DataOutputStream(output);
             byte[] metadataBytes = metadata.toBytes();
@@ -29,7 +29,7 @@ record SnapshotImage(SnapshotMetadata metadata, List<LogPosition> historyPositio
             header.writeShort(metadataBytes.length);
             header.write(metadataBytes);
             header.writeByte(positions.size());
-            for (LogPosition position : positions) {
+            for (IndexAndHash position : positions) {
                 header.writeLong(position.index());
                 header.writeLong(position.runningHash());
             }
@@ -44,9 +44,9 @@ record SnapshotImage(SnapshotMetadata metadata, List<LogPosition> historyPositio
             throw new IOException("snapshot has format version " + version + "; this release reads " + FORMAT_VERSION);
         }
         SnapshotMetadata metadata = SnapshotMetadata.fromBytes(header.readNBytes(header.readUnsignedShort()));
-        List<LogPosition> positions = new ArrayList<>();
+        List<IndexAndHash> positions = new ArrayList<>();
         for (int remaining = header.readUnsignedByte(); remaining > 0; remaining--) {
-            positions.add(new LogPosition(header.readLong(), header.readLong()));
+            positions.add(new IndexAndHash(header.readLong(), header.readLong()));
         }
         return new SnapshotImage(metadata, positions, stateMachine.readSnapshot(input));
     }

@@ -21,7 +21,7 @@ import dev.mulberry.node.replica.codec.SnapshotOfferEncoder;
 import dev.mulberry.node.replica.codec.SnapshotRequestDecoder;
 import dev.mulberry.node.replica.codec.SnapshotRequestEncoder;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,7 @@ final class TransferCodec {
                         .limit();
             case HistoryData data ->
                 encodeHistory(data, new HistoryDataEncoder().wrapAndApplyHeader(buffer, 0, header));
-            case HistoryExpired(int origin, LogPosition start) ->
+            case HistoryExpired(int origin, IndexAndHash start) ->
                 new HistoryExpiredEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .origin((short) origin)
@@ -122,7 +122,7 @@ final class TransferCodec {
             case HistoryExpiredDecoder.TEMPLATE_ID -> {
                 var decoder = new HistoryExpiredDecoder().wrapAndApplyHeader(message, 0, header);
                 yield new HistoryExpired(
-                        decoder.origin(), new LogPosition(decoder.startIndex(), decoder.runningHash()));
+                        decoder.origin(), new IndexAndHash(decoder.startIndex(), decoder.runningHash()));
             }
             default -> null;
         };

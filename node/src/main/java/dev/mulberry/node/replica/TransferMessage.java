@@ -1,7 +1,7 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.List;
 
@@ -24,5 +24,5 @@ sealed interface TransferMessage {
     record HistoryData(int origin, List<HistoryEvent> events) implements TransferMessage {}
 
     /** Says that retention has archived the events up to {@code start}. */
-    record HistoryExpired(int origin, LogPosition start) implements TransferMessage {}
+    record HistoryExpired(int origin, IndexAndHash start) implements TransferMessage {}
 }

@@ -17,7 +17,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -148,9 +148,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
-    public List<LogPosition> getHistoryPositions() {
+    public List<IndexAndHash> getHistoryPositions() {
         return IntStream.range(0, engineSettings.siteCount())
-                .mapToObj(origin -> new LogPosition(engine.getLastIndex(origin), engine.getRunningHash(origin)))
+                .mapToObj(origin -> new IndexAndHash(engine.getLastIndex(origin), engine.getRunningHash(origin)))
                 .toList();
     }
 

@@ -9,7 +9,7 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import dev.mulberry.storage.history.HistoryEvent;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,7 @@ class TransferCodecTest {
             new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3})),
             new HistoryRequest(2, 11),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
-            new HistoryExpired(0, new LogPosition(40, -2)));
+            new HistoryExpired(0, new IndexAndHash(40, -2)));
 
     @Test
     void decodesWhatItEncodes() {

@@ -6,7 +6,7 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistorySettings;
-import dev.mulberry.storage.history.LogPosition;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
                     executor,
                     HistorySettings.DEFAULT.scaleDown(bufferScale),
                     shardId,
-                    Collections.nCopies(3, LogPosition.START),
+                    Collections.nCopies(3, IndexAndHash.START),
                     () -> {});
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -36,7 +36,7 @@ public final class WarmUp {
     private static final long SETTLED_COMPILATION_MILLIS = 300;
 
     /** In virtual time. Long enough for the table of closed postings to reuse a page. */
-    private static final int ENGINE_EXERCISE_SECONDS = 65;
+    private static final int ENGINE_WARM_UP_SECONDS = 65;
 
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -69,7 +69,7 @@ public final class WarmUp {
             long reportCount;
             try (var _ = new LogFilter()) {
                 runRound(configuration, timeSource, Round.RARE_PATHS, deadlineNanos);
-                new EngineExercise(siteCount).runFor(ENGINE_EXERCISE_SECONDS);
+                new EngineWarmUp(siteCount).runFor(ENGINE_WARM_UP_SECONDS);
                 reportCount = runRound(configuration, timeSource, Round.STEADY, deadlineNanos);
             }
             long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);

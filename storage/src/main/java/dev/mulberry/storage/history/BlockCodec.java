@@ -42,7 +42,7 @@ final class BlockCodec {
      * Returns the header, filter and body of a non-empty block that follows {@code previous}. The result starts at index
      * 0 of its array, and is valid until this thread's next call.
      */
-    static DirectBuffer encodeBlock(LogPosition previous, EventBatch block) {
+    static DirectBuffer encodeBlock(IndexAndHash previous, EventBatch block) {
         int eventCount = block.getEventCount();
         int bodyBytes = eventCount * PLANE_COUNT + block.getPayloadBytes();
         ExpandableArrayBuffer buffer = BUFFERS.get();

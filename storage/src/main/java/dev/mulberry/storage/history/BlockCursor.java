@@ -9,7 +9,7 @@ import java.io.IOException;
 /** Walks the blocks of one segment. Everything it returns is verified; damage is a {@link CorruptDataException}. */
 final class BlockCursor implements Closeable {
     private final StorageFile file;
-    private LogPosition position;
+    private IndexAndHash position;
     private long fileOffset;
 
     BlockCursor(StorageFile file, Segment segment) {
@@ -18,7 +18,7 @@ final class BlockCursor implements Closeable {
     }
 
     /** Returns the log's position before the current block. */
-    LogPosition getPosition() {
+    IndexAndHash getPosition() {
         return position;
     }
 

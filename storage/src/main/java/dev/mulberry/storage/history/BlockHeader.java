@@ -12,22 +12,22 @@ import java.nio.ByteBuffer;
  * @param last the log's position at the block's last event
  */
 record BlockHeader(
-        LogPosition previous,
-        LogPosition last,
+        IndexAndHash previous,
+        IndexAndHash last,
         long lastTimestamp,
         int filterChecksum,
         int uncompressedBytes,
         int bodyBytes,
         int bodyChecksum) {
     private static final FormatHeader FORMAT = new FormatHeader(
-            "history block", 0x4B4C424D, 1, 2 * LogPosition.SIZE_BYTES + Long.BYTES + 4 * Integer.BYTES);
+            "history block", 0x4B4C424D, 1, 2 * IndexAndHash.SIZE_BYTES + Long.BYTES + 4 * Integer.BYTES);
     static final int SIZE_BYTES = FORMAT.getSizeBytes();
 
     static BlockHeader readFrom(StorageFile file, long position) throws IOException {
         ByteBuffer fields = FORMAT.readFields(file, position);
         return new BlockHeader(
-                LogPosition.decode(fields),
-                LogPosition.decode(fields),
+                IndexAndHash.decode(fields),
+                IndexAndHash.decode(fields),
                 fields.getLong(),
                 fields.getInt(),
                 fields.getInt(),

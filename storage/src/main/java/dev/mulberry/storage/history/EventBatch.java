@@ -70,9 +70,9 @@ public final class EventBatch {
     }
 
     /** Returns the log's position at the last event of a non-empty batch. */
-    LogPosition getLastPosition() {
+    IndexAndHash getLastPosition() {
         int start = (eventCount - 1) * ROW_WORDS;
-        return new LogPosition(rows[start + INDEX], rows[start + RUNNING_HASH]);
+        return new IndexAndHash(rows[start + INDEX], rows[start + RUNNING_HASH]);
     }
 
     int getPayloadBytes() {

@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
  */
 final class LogRecovery {
     /** The intact prefix of a segment: whole blocks up to {@code position}, then the events of a partial block. */
-    private record Prefix(int segmentIndex, long fileBytes, LogPosition position, EventBatch partialBlock) {
+    private record Prefix(int segmentIndex, long fileBytes, IndexAndHash position, EventBatch partialBlock) {
         long getLastIndex() {
             return position.index() + partialBlock.getEventCount();
         }
@@ -31,11 +31,11 @@ final class LogRecovery {
     }
 
     /** Returns the position at which the log now ends: {@code expected}, or an earlier one. */
-    LogPosition recoverLog(LogPosition expected, long verifiedBytes) throws IOException {
+    IndexAndHash recoverLog(IndexAndHash expected, long verifiedBytes) throws IOException {
         while (!segments.isEmpty() && segments.getLast().previous().index() > expected.index()) {
             directory.deleteLastSegment();
         }
-        LogPosition end = LogPosition.START;
+        IndexAndHash end = IndexAndHash.START;
         if (!segments.isEmpty()) {
             long budgetBytes = directory.hasDamageMarker() ? Long.MAX_VALUE : verifiedBytes;
             Prefix prefix = findIntactPrefix(expected.index(), budgetBytes);
@@ -49,7 +49,7 @@ final class LogRecovery {
             while (!segments.isEmpty()) {
                 directory.quarantineLastSegment();
             }
-            end = LogPosition.START;
+            end = IndexAndHash.START;
         }
         directory.deleteDamageMarker();
         return end;
@@ -107,7 +107,7 @@ final class LogRecovery {
         directory.copyLastSegmentToQuarantine();
     }
 
-    private LogPosition truncateLog(Prefix prefix) throws IOException {
+    private IndexAndHash truncateLog(Prefix prefix) throws IOException {
         EventBatch partialBlock = prefix.partialBlock;
         try (StorageFile file = directory.openLastSegment()) {
             if (partialBlock.getEventCount() == 0) {

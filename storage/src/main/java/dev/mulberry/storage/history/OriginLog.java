@@ -25,7 +25,7 @@ public final class OriginLog {
     private final HistorySettings settings;
     private final Runnable damageListener;
     private EventBatch openBlock;
-    private LogPosition startPosition;
+    private IndexAndHash startPosition;
     private long lastIndex;
     private long runningHash;
     private int unwrittenBlockCount;
@@ -41,7 +41,7 @@ public final class OriginLog {
     }
 
     /** Returns the position before the oldest event that retention has kept. */
-    public LogPosition getStartPosition() {
+    public IndexAndHash getStartPosition() {
         return startPosition;
     }
 
@@ -108,7 +108,7 @@ public final class OriginLog {
 
     /** Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here. */
     public void readRunningHash(long index, Consumer<OptionalLong> callback) {
-        LogPosition start = index == 0 ? LogPosition.START : startPosition;
+        IndexAndHash start = index == 0 ? IndexAndHash.START : startPosition;
         if (index <= start.index()) {
             executor.submit(
                     () -> index == start.index() ? OptionalLong.of(start.runningHash()) : OptionalLong.empty(),
@@ -124,7 +124,7 @@ public final class OriginLog {
     }
 
     /** Archives all events and continues after {@code position}, when peers no longer retain the events in between. */
-    public void skipTo(LogPosition position) {
+    public void skipTo(IndexAndHash position) {
         if (position.index() <= lastIndex) {
             throw new IllegalArgumentException(position + " is not after lastIndex " + lastIndex);
         }
@@ -186,7 +186,7 @@ public final class OriginLog {
         }
     }
 
-    private void resetTail(LogPosition position) {
+    private void resetTail(IndexAndHash position) {
         lastIndex = position.index();
         runningHash = position.runningHash();
         tail.clear();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the log's position before the segment's first event
  * @param timestampBound no event of an earlier segment has a greater timestamp
  */
-record Segment(LogPosition previous, long timestampBound) {
+record Segment(IndexAndHash previous, long timestampBound) {
     /** Has one capturing group for each number. */
     static final String BASE_NAME_REGEX = "([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})";
 
@@ -26,7 +26,7 @@ record Segment(LogPosition previous, long timestampBound) {
 
     /** Takes a match of a pattern that starts with {@link #BASE_NAME_REGEX}. */
     static Segment parseBaseName(Matcher matcher) {
-        LogPosition previous = new LogPosition(
+        IndexAndHash previous = new IndexAndHash(
                 HexFormat.fromHexDigitsToLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
         return new Segment(previous, HexFormat.fromHexDigitsToLong(matcher.group(3)));
     }

@@ -33,7 +33,7 @@ public final class ShardHistory {
             BackgroundExecutor executor,
             HistorySettings settings,
             int shardId,
-            List<LogPosition> snapshotPositions,
+            List<IndexAndHash> snapshotPositions,
             Runnable damageListener)
             throws IOException {
         OriginLog[] logs = new OriginLog[snapshotPositions.size()];

@@ -22,25 +22,25 @@ final class StoredLog {
     private final SegmentDirectory directory;
     private final List<Segment> segments;
     private final int segmentBytes;
-    private LogPosition lastPosition;
+    private IndexAndHash lastPosition;
     /** The last segment, open only while it has unsynced blocks. */
     private @Nullable StorageFile unsyncedFile;
 
     /** A page usually ends inside a block, and the next page starts there. */
     private @Nullable DecodedBlock lastDecodedBlock;
 
-    StoredLog(SegmentDirectory directory, HistorySettings settings, LogPosition expected) throws IOException {
+    StoredLog(SegmentDirectory directory, HistorySettings settings, IndexAndHash expected) throws IOException {
         this.directory = directory;
         segments = directory.getSegments();
         segmentBytes = settings.segmentBytes();
         lastPosition = new LogRecovery(directory).recoverLog(expected, settings.verifiedBytes());
     }
 
-    LogPosition getStartPosition() {
-        return segments.isEmpty() ? LogPosition.START : segments.getFirst().previous();
+    IndexAndHash getStartPosition() {
+        return segments.isEmpty() ? IndexAndHash.START : segments.getFirst().previous();
     }
 
-    LogPosition getLastPosition() {
+    IndexAndHash getLastPosition() {
         return lastPosition;
     }
 
@@ -66,7 +66,7 @@ final class StoredLog {
     }
 
     /** Archives all events, and continues the log after {@code position}. */
-    void restartAt(LogPosition position) throws IOException {
+    void restartAt(IndexAndHash position) throws IOException {
         syncBlocks();
         while (!segments.isEmpty()) {
             directory.archiveFirstSegment(getLastIndex(0));
@@ -77,7 +77,7 @@ final class StoredLog {
     }
 
     /** Archives the oldest segments whose events are all within both limits, and returns the new start position. */
-    LogPosition archiveSegments(long maxIndex, long maxTimestamp) throws IOException {
+    IndexAndHash archiveSegments(long maxIndex, long maxTimestamp) throws IOException {
         while (segments.size() > 1
                 && segments.get(1).previous().index() <= maxIndex
                 && segments.get(1).timestampBound() <= maxTimestamp) {

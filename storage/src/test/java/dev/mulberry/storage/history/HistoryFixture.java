@@ -18,12 +18,12 @@ final class HistoryFixture {
     static final int EVENT_COUNT = 1500;
     static final List<Event> EVENTS = generateEvents();
 
-    record Event(LogPosition position, long timestamp, int trader, int dealer, int instrument, ByteBuffer bytes) {
+    record Event(IndexAndHash position, long timestamp, int trader, int dealer, int instrument, ByteBuffer bytes) {
         static Event copyOf(HistoryEvent event) {
             byte[] bytes = new byte[event.getLength()];
             event.getBuffer().getBytes(event.getOffset(), bytes);
             return new Event(
-                    new LogPosition(event.getIndex(), event.getRunningHash()),
+                    new IndexAndHash(event.getIndex(), event.getRunningHash()),
                     event.getTimestamp(),
                     event.getFirstAccount(),
                     event.getSecondAccount(),
@@ -41,14 +41,14 @@ final class HistoryFixture {
         this(disk, getPosition(snapshotIndex), Long.MAX_VALUE);
     }
 
-    HistoryFixture(MemoryFileSystem disk, LogPosition snapshotPosition, long verifiedBytes) throws IOException {
+    HistoryFixture(MemoryFileSystem disk, IndexAndHash snapshotPosition, long verifiedBytes) throws IOException {
         HistorySettings settings = new HistorySettings(1024, 3, 4096, verifiedBytes);
         history = ShardHistory.open(disk, executor, settings, 0, List.of(snapshotPosition), () -> damageCount++);
         log = history.getLog(0);
     }
 
-    static LogPosition getPosition(long index) {
-        return index == 0 ? LogPosition.START : EVENTS.get((int) index - 1).position();
+    static IndexAndHash getPosition(long index) {
+        return index == 0 ? IndexAndHash.START : EVENTS.get((int) index - 1).position();
     }
 
     void appendThrough(long lastIndex) {
@@ -119,7 +119,7 @@ final class HistoryFixture {
             hash = RunningHash.extend(hash, new UnsafeBuffer(bytes), 0, bytes.length);
             timestamp += random.nextBoolean() ? 0 : random.nextLong(1L << 34);
             events.add(new Event(
-                    new LogPosition(index, hash),
+                    new IndexAndHash(index, hash),
                     timestamp,
                     random.nextInt(-1, 200),
                     random.nextInt(-1, 5),

@@ -68,7 +68,7 @@ class LogRecoveryTest {
     void filesOfADifferentLogAreNotUsed() throws IOException {
         new HistoryFixture(disk, 0).appendAndSync(100);
 
-        HistoryFixture run = new HistoryFixture(disk, new LogPosition(100, 12345), 1);
+        HistoryFixture run = new HistoryFixture(disk, new IndexAndHash(100, 12345), 1);
 
         assertThat(run.log.getLastIndex()).isZero();
         assertThat(disk.listPaths("history/")).isEmpty();

@@ -92,7 +92,7 @@ class OriginLogTest {
         run.log.archive(EVENT_COUNT, EVENTS.get(700).timestamp() - 1);
         run.executor.runPendingTasks();
 
-        LogPosition start = run.log.getStartPosition();
+        IndexAndHash start = run.log.getStartPosition();
         assertThat(start.index()).isBetween(550L, 700L);
         assertThat(disk.listPaths("archive/")).isNotEmpty();
         assertThat(run.readPage(HistoryQuery.ofRange(start.index(), EVENT_COUNT, 100))

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EngineExerciseTest {
+class EngineWarmUpTest {
 
     private static final int MAX_MINUTE_COUNT = 20;
 
@@ -18,9 +18,9 @@ class EngineExerciseTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void enginesAllocateNothingOnceTheirTablesHaveGrown(int siteCount) {
-        EngineExercise exercise = new EngineExercise(siteCount);
+        EngineWarmUp warmUp = new EngineWarmUp(siteCount);
 
-        LongStream bytesByMinute = LongStream.generate(() -> measureAllocatedBytes(() -> exercise.runFor(60)));
+        LongStream bytesByMinute = LongStream.generate(() -> measureAllocatedBytes(() -> warmUp.runFor(60)));
 
         assertThat(bytesByMinute.limit(MAX_MINUTE_COUNT).anyMatch(bytes -> bytes == 0))
                 .isTrue();

@@ -17,7 +17,7 @@ import dev.mulberry.engine.state.SumTrees;
 import java.util.Arrays;
 
 /** The requesting side of gathering: whether an order is worth waiting for, and how much to ask of each site. */
-final class Gatherer {
+final class QuotaRequester {
     private final ShardState state;
     private final Postings postings;
     private final SumTrees trees;
@@ -32,7 +32,7 @@ final class Gatherer {
 
     private final long[] supply = new long[MAX_SITE_COUNT];
 
-    Gatherer(ShardState state, EventLog log, Policies policies, QuotaMover mover) {
+    QuotaRequester(ShardState state, EventLog log, Policies policies, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();

@@ -20,9 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Runs one shard's engines, at their full size, in virtual time. That takes the branches for which a
  * {@link ThrowawayCluster} is too small and too short-lived: requests expire, rings wrap, pages are reused, and a book is
- * deep enough to fill a batch of parks. The exercise itself allocates nothing once its buffers have grown.
+ * deep enough to fill a batch of parks. The warm-up itself allocates nothing once its buffers have grown.
  */
-final class EngineExercise {
+final class EngineWarmUp {
 
     private static final int POSTING_COUNT = 6000;
     private static final int INSTRUMENT_COUNT = 500;
@@ -49,7 +49,7 @@ final class EngineExercise {
     private long requestId;
     private long nowNanos;
 
-    EngineExercise(int siteCount) {
+    EngineWarmUp(int siteCount) {
         sites = IntStream.range(0, siteCount)
                 .mapToObj(site -> new Site(site, siteCount))
                 .toArray(Site[]::new);

@@ -4,14 +4,14 @@ import dev.mulberry.storage.RunningHash;
 import java.nio.ByteBuffer;
 
 /** The end of a prefix of an origin log: the index of its last event, and the running hash there. */
-public record LogPosition(long index, long runningHash) {
+public record IndexAndHash(long index, long runningHash) {
     /** The position before the first event, which has index 1. */
-    public static final LogPosition START = new LogPosition(0, RunningHash.INITIAL);
+    public static final IndexAndHash START = new IndexAndHash(0, RunningHash.INITIAL);
 
     static final int SIZE_BYTES = 2 * Long.BYTES;
 
-    static LogPosition decode(ByteBuffer fields) {
-        return new LogPosition(fields.getLong(), fields.getLong());
+    static IndexAndHash decode(ByteBuffer fields) {
+        return new IndexAndHash(fields.getLong(), fields.getLong());
     }
 
     void encode(ByteBuffer fields) {

@@ -19,10 +19,10 @@ import dev.mulberry.protocol.Reason;
  * Takes each order from its first match to its end: it expires at once, queues while quota is gathered, or rests.
  *
  * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if
- * quota is still obtainable, because a donor that withheld it does not say so. Otherwise a queued order expires.
+ * quota is still obtainable, because a granter that withheld it does not say so. Otherwise a queued order expires.
  * A resting order keeps a timer for as long as any site has quota that it could fill.
  */
-public final class OrderQueue {
+public final class OrderProcessor {
     /** The most waiting orders that one step fills, and the most that it passes over. */
     private static final int MAX_ORDERS_PER_STEP = 256;
 
@@ -50,15 +50,15 @@ public final class OrderQueue {
     private final EventLog log;
     private final WaitingOrders orders;
     private final Matcher matcher;
-    private final Gatherer gatherer;
-    private final Donor donor;
-    private final Parker parker;
+    private final QuotaRequester quotaRequester;
+    private final QuotaGranter quotaGranter;
+    private final ReserveAllocator reserveAllocator;
     private final Policies policies;
     private final QuotaMover mover;
 
     private final Order waitingOrder = new Order();
 
-    public OrderQueue(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
+    public OrderProcessor(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         this.log = log;
@@ -66,9 +66,9 @@ public final class OrderQueue {
         this.policies = policies;
         this.mover = mover;
         matcher = new Matcher(state, log, this::onLocalFill);
-        gatherer = new Gatherer(state, log, policies, mover);
-        donor = new Donor(state, orders, policies, gatherer, mover);
-        parker = new Parker(state, orders, policies.getForecast(), mover);
+        quotaRequester = new QuotaRequester(state, log, policies, mover);
+        quotaGranter = new QuotaGranter(state, orders, policies, quotaRequester, mover);
+        reserveAllocator = new ReserveAllocator(state, orders, policies.getForecast(), mover);
     }
 
     /** Starts to load what an order needs of its book, at this site or as an imported fill. */
@@ -93,7 +93,7 @@ public final class OrderQueue {
             int row = orders.addOrder(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
             gatherForRestingOrder(row, order, 0, /* discounted= */ true);
         } else if (quotaWaitMillis > 0
-                && gatherer.planRequest(order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
+                && quotaRequester.planRequest(order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
             log.append(order.beginEvent(log, EventType.ORDER_QUEUED));
             long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
             sendRequest(orders.addOrder(order, state.clock().getLastTimestamp(), expiryNanos), order);
@@ -122,7 +122,7 @@ public final class OrderQueue {
             return;
         }
         if (isRequest) {
-            donor.serveRequest(origin, event);
+            quotaGranter.serveRequest(origin, event);
         } else {
             recordRemoteOrder(origin, event, filledBook);
         }
@@ -133,7 +133,7 @@ public final class OrderQueue {
         return state.books().hasReplenishedBook()
                 ? 0
                 : Math.min(
-                        orders.getNextTimerNanos(), Math.min(donor.getNextGrantNanos(), parker.getNextReviewNanos()));
+                        orders.getNextTimerNanos(), Math.min(quotaGranter.getNextGrantNanos(), reserveAllocator.getNextReviewNanos()));
     }
 
     /** Does one bounded piece of the work that is due, and returns how many steps of an entry's budget it counts as. */
@@ -142,10 +142,10 @@ public final class OrderQueue {
             reviewBook(state.books().takeReplenishedBook());
         } else if (orders.getNextTimerNanos() <= state.clock().getShardTimeNanos()) {
             fireTimer(orders.findNextTimer());
-        } else if (donor.getNextGrantNanos() <= state.clock().getShardTimeNanos()) {
-            donor.executeNextGrant();
+        } else if (quotaGranter.getNextGrantNanos() <= state.clock().getShardTimeNanos()) {
+            quotaGranter.executeNextGrant();
         } else {
-            parker.reviewNextBook();
+            reserveAllocator.reviewNextBook();
             return state.controls().getRulesVersion() >= WEIGHTED_STEPS_RULES_VERSION ? STEPS_PER_PARKING_REVIEW : 1;
         }
         return 1;
@@ -171,8 +171,8 @@ public final class OrderQueue {
                 gatherForRestingOrders(book);
             }
         }
-        donor.forwardToClaim(book);
-        parker.scheduleReview(book);
+        quotaGranter.forwardToClaim(book);
+        reserveAllocator.scheduleReview(book);
     }
 
     private void matchWaitingOrders(int book) {
@@ -261,14 +261,14 @@ public final class OrderQueue {
 
     /** Whatever keeps a resting order from quota that exists can end without any change to its book, so it polls. */
     private void gatherForRestingOrder(int row, Order order, long quantityAhead, boolean discounted) {
-        if (gatherer.isFillableVenueWide(order) && !gatherIfObtainable(row, order, quantityAhead, discounted)) {
+        if (quotaRequester.isFillableVenueWide(order) && !gatherIfObtainable(row, order, quantityAhead, discounted)) {
             orders.setTimer(row, state.clock().computeNextTick(POLL_INTERVAL_NANOS));
         }
     }
 
     private boolean gatherIfObtainable(int row, Order order, long quantityAhead, boolean discounted) {
         boolean obtainable = !state.controls().isHalted(order.getInstrumentId())
-                && gatherer.planRequest(order, quantityAhead, discounted);
+                && quotaRequester.planRequest(order, quantityAhead, discounted);
         if (obtainable) {
             sendRequest(row, order);
         }
@@ -276,7 +276,7 @@ public final class OrderQueue {
     }
 
     private void sendRequest(int row, Order order) {
-        gatherer.sendRequest(order, orders.getTimestamp(row));
+        quotaRequester.sendRequest(order, orders.getTimestamp(row));
         int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
         long retryNanos = state.clock().getShardTimeNanos() + (getRetryNanos() << doublingCount);
         orders.setTimer(row, Math.min(orders.getExpiryNanos(row), retryNanos));
@@ -300,14 +300,14 @@ public final class OrderQueue {
 
     private void onLocalFill(int posting) {
         mover.returnFragment(posting);
-        parker.refillShare(posting);
+        reserveAllocator.refillShare(posting);
     }
 
     private Reason findShortageReason(Order order) {
         if (state.controls().isHalted(order.getInstrumentId())) {
             return Reason.HALTED;
         }
-        return gatherer.isFillableVenueWide(order) ? Reason.NO_LOCAL_QUOTA : Reason.SOLD_OUT;
+        return quotaRequester.isFillableVenueWide(order) ? Reason.NO_LOCAL_QUOTA : Reason.SOLD_OUT;
     }
 
     private void logExpiry(Order order, Reason reason) {

@@ -18,7 +18,7 @@ import dev.mulberry.engine.state.Table;
  * <p>The share keeps the forecast demand at the best prices, and an equal quantity of every other posting: dealers
  * reprice often, so any posting may be the best one soon. journal/reserve.md has the trade-off.
  */
-final class Parker {
+final class ReserveAllocator {
     /** Reviews fall on a grid of this many points per interval, so that they share entries. */
     private static final int GRID_POINTS_PER_INTERVAL = 64;
 
@@ -48,7 +48,7 @@ final class Parker {
     private final RowQueue reviewQueue;
     private final Scalar nextReviewNanos;
 
-    Parker(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
+    ReserveAllocator(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();

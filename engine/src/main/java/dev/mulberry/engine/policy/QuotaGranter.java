@@ -21,7 +21,7 @@ import dev.mulberry.engine.state.Table;
  * only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site then forwards
  * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
  */
-final class Donor {
+final class QuotaGranter {
     private static final int MAX_EXAMINED_ROWS = 32;
 
     private static final RowLayout CLAIM_LAYOUT = new RowLayout();
@@ -34,7 +34,7 @@ final class Donor {
     private final ShardState state;
     private final SumTrees trees;
     private final WaitingOrders orders;
-    private final Gatherer gatherer;
+    private final QuotaRequester quotaRequester;
     private final QuotaMover mover;
     private final Policies policies;
     private final DeferredGrants deferredGrants;
@@ -47,13 +47,13 @@ final class Donor {
     private final int localSite;
     private final Order order = new Order();
 
-    Donor(ShardState state, WaitingOrders orders, Policies policies, Gatherer gatherer, QuotaMover mover) {
+    QuotaGranter(ShardState state, WaitingOrders orders, Policies policies, QuotaRequester quotaRequester, QuotaMover mover) {
         this.state = state;
         this.policies = policies;
         deferredGrants = new DeferredGrants(state.store());
         trees = state.postings().getTrees();
         this.orders = orders;
-        this.gatherer = gatherer;
+        this.quotaRequester = quotaRequester;
         this.mover = mover;
         claims = state.store().createTable(CLAIM_LAYOUT.getWidth());
         lastClaimExpiryNanos = state.store().createScalar();
@@ -172,7 +172,7 @@ final class Donor {
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             long localTimestamp = orders.getTimestamp(row);
             boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
-            if (older && gatherer.isFillableVenueWide(orders.loadOrder(row, order))) {
+            if (older && quotaRequester.isFillableVenueWide(orders.loadOrder(row, order))) {
                 sum += order.getRemaining();
             }
             row = orders.findNextInBook(row);
