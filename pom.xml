@@ -16,10 +16,12 @@
     <module>raft</module>
     <module>engine</module>
     <module>node</module>
+    <module>transport</module>
     <module>client</module>
     <module>server</module>
     <module>fix</module>
     <module>simulator</module>
+    <module>csv</module>
     <module>testbed</module>
     <module>cli</module>
     <module>audit</module>
@@ -66,6 +68,11 @@
       </dependency>
       <dependency>
         <groupId>dev.mulberry</groupId>
+        <artifactId>mulberry-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.mulberry</groupId>
         <artifactId>mulberry-client</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -82,6 +89,11 @@
       <dependency>
         <groupId>dev.mulberry</groupId>
         <artifactId>mulberry-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.mulberry</groupId>
+        <artifactId>mulberry-csv</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

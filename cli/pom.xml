@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
       <artifactId>mulberry-testbed</artifactId>
     </dependency>
     <dependency>

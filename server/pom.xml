@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
       <artifactId>mulberry-client</artifactId>
     </dependency>
     <dependency>

@@ -18,8 +18,8 @@
       <artifactId>mulberry-server</artifactId>
     </dependency>
     <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-csv</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -4,7 +4,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
-import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;

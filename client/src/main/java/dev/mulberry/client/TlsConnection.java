@@ -2,8 +2,8 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
-import dev.mulberry.client.transport.TlsHandover;
-import dev.mulberry.client.transport.TlsStream;
+import dev.mulberry.transport.TlsHandover;
+import dev.mulberry.transport.TlsStream;
 import dev.mulberry.protocol.Reason;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

@@ -2,7 +2,7 @@ package dev.mulberry.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.mulberry.client.transport.TlsStream;
+import dev.mulberry.transport.TlsStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.concurrent.atomic.AtomicLong;

@@ -9,7 +9,7 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.testbed.cluster.Fault;
-import dev.mulberry.testbed.csv.CsvFile;
+import dev.mulberry.csv.CsvFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

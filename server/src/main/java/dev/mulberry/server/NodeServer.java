@@ -1,6 +1,6 @@
 package dev.mulberry.server;
 
-import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.transport.Sockets;
 import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;

@@ -1,6 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.client.transport.TlsHandover;
+import dev.mulberry.transport.TlsHandover;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

@@ -1,6 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.transport.Sockets;
 import dev.mulberry.server.os.Posix;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;

@@ -1,7 +1,7 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.client.transport.TlsHandover;
-import dev.mulberry.client.transport.TlsStream;
+import dev.mulberry.transport.TlsHandover;
+import dev.mulberry.transport.TlsStream;
 import dev.mulberry.server.loop.LoopThread;
 import java.util.Objects;
 import org.agrona.DirectBuffer;

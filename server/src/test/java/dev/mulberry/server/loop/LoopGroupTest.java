@@ -2,7 +2,7 @@ package dev.mulberry.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.transport.Sockets;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.server.SystemTimeSource;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.client.transport.Sockets;
+import dev.mulberry.transport.Sockets;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.control.ReferenceData;

@@ -6,7 +6,7 @@ import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.check.Fill;
 import dev.mulberry.testbed.check.Outcomes;
-import dev.mulberry.testbed.csv.CsvText;
+import dev.mulberry.csv.CsvText;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Schedule;

@@ -5,7 +5,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LinkDirection;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
-import dev.mulberry.testbed.csv.CsvFile;
+import dev.mulberry.csv.CsvFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

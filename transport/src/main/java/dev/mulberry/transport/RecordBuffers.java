@@ -1,4 +1,4 @@
-package dev.mulberry.client.transport;
+package dev.mulberry.transport;
 
 import io.netty.internal.tcnative.SSL;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package dev.mulberry.testbed.csv;
+package dev.mulberry.csv;
 
 /** Keeps user text in a written CSV file from being evaluated by a spreadsheet. */
 public final class CsvText {

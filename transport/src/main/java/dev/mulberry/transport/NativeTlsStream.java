@@ -1,4 +1,4 @@
-package dev.mulberry.client.transport;
+package dev.mulberry.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.IoEvent;

@@ -1,4 +1,4 @@
-package dev.mulberry.client.transport;
+package dev.mulberry.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

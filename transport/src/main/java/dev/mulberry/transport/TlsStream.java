@@ -1,4 +1,4 @@
-package dev.mulberry.client.transport;
+package dev.mulberry.transport;
 
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,2 +1,2 @@
 /** Reads CSV files as spreadsheets and people save them. */
-package dev.mulberry.testbed.csv;
+package dev.mulberry.csv;

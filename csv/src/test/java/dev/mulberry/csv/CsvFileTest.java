@@ -1,4 +1,4 @@
-package dev.mulberry.testbed.csv;
+package dev.mulberry.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

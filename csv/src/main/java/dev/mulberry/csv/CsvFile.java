@@ -1,4 +1,4 @@
-package dev.mulberry.testbed.csv;
+package dev.mulberry.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;

@@ -1,4 +1,4 @@
-package dev.mulberry.testbed.csv;
+package dev.mulberry.csv;
 
 import java.math.BigDecimal;
 import java.util.List;
