@@ -2,9 +2,9 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.transport.TlsHandover;
 import dev.mulberry.transport.TlsStream;
-import dev.mulberry.protocol.Reason;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

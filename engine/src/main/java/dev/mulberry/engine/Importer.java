@@ -39,7 +39,12 @@ final class Importer {
     private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
 
-    Importer(ShardState state, EventLog log, EngineListener listener, OrderProcessor orderProcessor, Lifecycle lifecycle) {
+    Importer(
+            ShardState state,
+            EventLog log,
+            EngineListener listener,
+            OrderProcessor orderProcessor,
+            Lifecycle lifecycle) {
         this.state = state;
         logs = state.logs();
         membership = state.membership();

@@ -5,11 +5,11 @@ import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.csv.CsvFile;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.testbed.cluster.Fault;
-import dev.mulberry.csv.CsvFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

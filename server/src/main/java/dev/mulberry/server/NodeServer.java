@@ -1,6 +1,5 @@
 package dev.mulberry.server;
 
-import dev.mulberry.transport.Sockets;
 import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
@@ -14,6 +13,7 @@ import dev.mulberry.server.network.ClientListener;
 import dev.mulberry.server.network.PeerNetwork;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
+import dev.mulberry.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 

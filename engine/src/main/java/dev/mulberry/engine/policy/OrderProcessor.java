@@ -93,7 +93,8 @@ public final class OrderProcessor {
             int row = orders.addOrder(order, state.clock().getLastTimestamp(), WaitingOrders.NEVER);
             gatherForRestingOrder(row, order, 0, /* discounted= */ true);
         } else if (quotaWaitMillis > 0
-                && quotaRequester.planRequest(order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
+                && quotaRequester.planRequest(
+                        order, orders.getQueuedQuantity(order.getBook()), /* discounted= */ true)) {
             log.append(order.beginEvent(log, EventType.ORDER_QUEUED));
             long expiryNanos = state.clock().getShardTimeNanos() + quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
             sendRequest(orders.addOrder(order, state.clock().getLastTimestamp(), expiryNanos), order);
@@ -133,7 +134,8 @@ public final class OrderProcessor {
         return state.books().hasReplenishedBook()
                 ? 0
                 : Math.min(
-                        orders.getNextTimerNanos(), Math.min(quotaGranter.getNextGrantNanos(), reserveAllocator.getNextReviewNanos()));
+                        orders.getNextTimerNanos(),
+                        Math.min(quotaGranter.getNextGrantNanos(), reserveAllocator.getNextReviewNanos()));
     }
 
     /** Does one bounded piece of the work that is due, and returns how many steps of an entry's budget it counts as. */

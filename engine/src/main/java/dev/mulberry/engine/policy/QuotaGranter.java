@@ -47,7 +47,12 @@ final class QuotaGranter {
     private final int localSite;
     private final Order order = new Order();
 
-    QuotaGranter(ShardState state, WaitingOrders orders, Policies policies, QuotaRequester quotaRequester, QuotaMover mover) {
+    QuotaGranter(
+            ShardState state,
+            WaitingOrders orders,
+            Policies policies,
+            QuotaRequester quotaRequester,
+            QuotaMover mover) {
         this.state = state;
         this.policies = policies;
         deferredGrants = new DeferredGrants(state.store());

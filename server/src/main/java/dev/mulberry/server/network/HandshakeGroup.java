@@ -1,7 +1,7 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.transport.Sockets;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

@@ -1,8 +1,8 @@
 package dev.mulberry.server.network;
 
+import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.transport.TlsHandover;
 import dev.mulberry.transport.TlsStream;
-import dev.mulberry.server.loop.LoopThread;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.transport.Sockets;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.control.ReferenceData;
@@ -23,6 +22,7 @@ import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.transport.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

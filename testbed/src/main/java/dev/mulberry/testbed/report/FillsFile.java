@@ -2,11 +2,11 @@ package dev.mulberry.testbed.report;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import dev.mulberry.csv.CsvText;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.check.Fill;
 import dev.mulberry.testbed.check.Outcomes;
-import dev.mulberry.csv.CsvText;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Schedule;

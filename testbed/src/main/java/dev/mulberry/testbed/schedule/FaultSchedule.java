@@ -1,11 +1,11 @@
 package dev.mulberry.testbed.schedule;
 
+import dev.mulberry.csv.CsvFile;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LinkDirection;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
-import dev.mulberry.csv.CsvFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.mulberry.testbed.schedule;
 
+import dev.mulberry.csv.CsvFile;
+import dev.mulberry.csv.CsvRow;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
-import dev.mulberry.csv.CsvFile;
-import dev.mulberry.csv.CsvRow;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.market.Terms;
