@@ -57,7 +57,13 @@ class FormatFixtureTest {
     private static final Duration RESTART_TIME = Duration.ofMinutes(10);
 
     @ParameterizedTest
-    @ValueSource(strings = {"/format-version-1.zip", "/format-version-2.zip", "/format-version-3.zip"})
+    @ValueSource(
+            strings = {
+                "/format-version-1.zip",
+                "/format-version-2.zip",
+                "/format-version-3.zip",
+                "/format-version-4.zip"
+            })
     void clusterFindsEveryAccountPostingAndFill(String fixture) throws IOException {
         Scheduler scheduler = new Scheduler(1);
         Cluster cluster = startCluster(scheduler, fixture);
