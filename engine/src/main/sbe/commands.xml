@@ -140,6 +140,9 @@
     <field name="silenceNanos" id="4" type="int64"/>
   </sbe:message>
 
+  <!-- Logs a FRONTIER_MARKER event. Ignored before rules version 4. -->
+  <sbe:message name="AdvanceFrontierCommand" id="30"/>
+
   <!-- Votes to reclaim the reserve of a site that neither peer hears. -->
   <sbe:message name="FenceVoteCommand" id="15">
     <field name="site" id="1" type="uint8"/>

@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
 import dev.mulberry.engine.command.ConfirmationCommandEncoder;
@@ -223,6 +224,12 @@ public final class CommandWriter {
         return fenceVoteEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .site((short) site)
+                .limit();
+    }
+
+    public int writeAdvanceFrontier() {
+        return new AdvanceFrontierCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
                 .limit();
     }
 

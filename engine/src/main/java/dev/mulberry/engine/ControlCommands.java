@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
@@ -27,6 +28,8 @@ import org.agrona.DirectBuffer;
 
 /** Applies the commands that come from the operator and from the shard's leader. One with invalid fields is ignored. */
 final class ControlCommands {
+    private static final int FRONTIER_MARKER_RULES_VERSION = 4;
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final EarlyCancelCommandDecoder earlyCancel = new EarlyCancelCommandDecoder();
     private final ShardState state;
@@ -69,6 +72,7 @@ final class ControlCommands {
                         new DisconnectTimeoutCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SiteContactCommandDecoder.TEMPLATE_ID ->
                 applyContact(new SiteContactCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> logFrontierMarker();
             case FenceVoteCommandDecoder.TEMPLATE_ID ->
                 applyFenceVote(new FenceVoteCommandDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
@@ -152,6 +156,12 @@ final class ControlCommands {
                         .set(EventField.SITE, custodian)
                         .set(EventField.EPOCH, state.reserves().getEpoch(custodian)));
             }
+        }
+    }
+
+    private void logFrontierMarker() {
+        if (controls.getRulesVersion() >= FRONTIER_MARKER_RULES_VERSION && log.canAppend()) {
+            log.append(log.beginEvent(EventType.FRONTIER_MARKER));
         }
     }
 

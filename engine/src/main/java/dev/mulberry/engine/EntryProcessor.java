@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.ConfirmationCommandDecoder;
@@ -239,6 +240,7 @@ final class EntryProcessor {
             case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
             case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
+            case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;
             case FenceVoteCommandDecoder.TEMPLATE_ID -> FenceVoteCommandDecoder.BLOCK_LENGTH;
             case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;
             case JoinSiteCommandDecoder.TEMPLATE_ID -> JoinSiteCommandDecoder.BLOCK_LENGTH;

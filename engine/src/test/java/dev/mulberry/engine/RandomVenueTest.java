@@ -31,7 +31,8 @@ class RandomVenueTest {
         }
         if (SEED_COUNT >= 200) {
             // A proxy vote takes the loss of two sites, which the simulator covers.
-            assertThat(reachedTypes).isEqualTo(EnumSet.complementOf(EnumSet.of(EventType.PROXY_JOIN_VOTE)));
+            assertThat(reachedTypes)
+                    .isEqualTo(EnumSet.complementOf(EnumSet.of(EventType.PROXY_JOIN_VOTE, EventType.FRONTIER_MARKER)));
         }
     }
 

@@ -171,6 +171,8 @@ public enum EventType {
     SITE_RETIRED(28, SITE, INCARNATION),
     /** The origin admits this new incarnation of SITE, which starts after importing both survivors' events. */
     SITE_JOINED(29, SITE, INCARNATION),
+    /** Changes nothing. The other sites acknowledge it, which moves the frontier of an idle shard to its timestamp. */
+    FRONTIER_MARKER(48),
     /** The origin halted one instrument, or all (-1). */
     TRADING_HALTED(30, INSTRUMENT_ID),
     /** The origin ended a halt. */

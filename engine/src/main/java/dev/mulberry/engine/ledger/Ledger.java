@@ -71,6 +71,7 @@ final class Ledger {
                     ORDER_EXPIRED,
                     MASS_CANCEL_ACCEPTED,
                     QUOTA_REQUESTED,
+                    FRONTIER_MARKER,
                     TRADING_HALTED,
                     TRADING_RESUMED -> {}
         }

@@ -37,6 +37,7 @@ final class DigestRead {
             throughTimestamp = frontier;
         }
         if (throughTimestamp > frontier) {
+            history.getStableFrontier().requestAdvance(throughTimestamp);
             step.sendRejection(
                     queryId,
                     Reason.NOT_CAUGHT_UP,

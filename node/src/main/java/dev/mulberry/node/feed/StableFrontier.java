@@ -1,10 +1,14 @@
 package dev.mulberry.node.feed;
 
+import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -14,8 +18,12 @@ import java.util.function.LongConsumer;
  * would be lost with the site.
  */
 final class StableFrontier {
+    /** Bounds the events that queries can cause. */
+    private static final long MARKER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final Shard shard;
     private final MergedHistory history;
+    private long nextMarkerNanos = Long.MIN_VALUE;
 
     StableFrontier(Shard shard, MergedHistory history) {
         this.shard = shard;
@@ -38,5 +46,24 @@ final class StableFrontier {
                 failureCallback.accept(Reason.UNAVAILABLE);
             }
         });
+    }
+
+    /**
+     * Makes the frontier pass {@code timestamp} within a round trip, if that time has passed and every site is reachable.
+     * Without an event, an idle shard cannot be told from one whose other sites are cut off.
+     */
+    void requestAdvance(long timestamp) {
+        NodeContext node = shard.getNodeContext();
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        if (shard.isLeader()
+                && nowNanos >= nextMarkerNanos
+                && !node.isDiskNearlyFull()
+                && timestamp
+                        <= HybridTimestamp.getPhysicalNanos(node.getClockGuard().readCheckedWallNanos())) {
+            nextMarkerNanos = nowNanos + MARKER_INTERVAL_NANOS;
+            CommandWriter commands = new CommandWriter();
+            int length = commands.writeAdvanceFrontier();
+            shard.propose(commands.getBuffer(), 0, length);
+        }
     }
 }
