@@ -7,6 +7,7 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.WorkBudget;
 
 /** The parts of a shard's state that its components share. */
 public record ShardState(
@@ -24,7 +25,8 @@ public record ShardState(
         Reserves reserves,
         PendingRequests pending,
         RequestTable requests,
-        RecentTransfers recentTransfers) {
+        RecentTransfers recentTransfers,
+        WorkBudget budget) {
     public static ShardState createEmpty(EngineSettings settings) {
         int site = settings.site();
         StateStore store = new StateStore();
@@ -50,7 +52,8 @@ public record ShardState(
                 new Reserves(store, logs, membership, escrow, site),
                 new PendingRequests(store, logs, transitions, site),
                 new RequestTable(store, clock, logs, membership, settings),
-                new RecentTransfers(store, logs, membership));
+                new RecentTransfers(store, logs, membership),
+                new WorkBudget());
     }
 
     public long getMaxRoundTripNanos() {
