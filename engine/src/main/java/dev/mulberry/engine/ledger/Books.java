@@ -30,9 +30,9 @@ public final class Books {
     private final RowQueue replenishedBooks;
 
     Books(StateStore store) {
-        rows = new KeyedRows(store, LAYOUT);
+        rows = new KeyedRows(store, "books", LAYOUT);
         table = rows.getTable();
-        replenishedBooks = new RowQueue(store, 1);
+        replenishedBooks = new RowQueue(store, "books.replenishedBooks", 1);
     }
 
     /** Returns the price as a sort key: on either side, a lower rank is better for the trader. */

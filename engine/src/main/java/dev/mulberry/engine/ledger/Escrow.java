@@ -53,7 +53,7 @@ public final class Escrow {
         this.transitions = transitions;
         this.localSite = localSite;
         table = postings.getTable();
-        shardTotals = store.createSmallTable(1, BALANCE_COUNT);
+        shardTotals = store.createSmallTable("escrow.shardTotals", 1, BALANCE_COUNT);
     }
 
     /** Returns the posting, with all transitions applied, or {@code NO_ROW}. */

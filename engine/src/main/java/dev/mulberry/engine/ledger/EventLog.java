@@ -46,7 +46,7 @@ public final class EventLog {
         ledger = new Ledger(state);
         this.listener = listener;
         localSite = state.getLocalSite();
-        acknowledgementUrgency = state.store().createScalar();
+        acknowledgementUrgency = state.store().createScalar("eventLog.acknowledgementUrgency");
     }
 
     public void beginEntry(long wallNanos, long shardTimeNanos, boolean entryOriginVerified) {

@@ -21,7 +21,7 @@ public final class Format1Postings {
     /** Makes the store restore the postings of a format 1 snapshot into this object. */
     public Format1Postings(ShardState state) {
         this.state = state;
-        rows = state.store().createFormat1Table(state.postings().getTable(), WIDTH);
+        rows = state.store().createObsoleteTable("format1Postings", WIDTH);
     }
 
     public void convertRows() {

@@ -56,12 +56,12 @@ public final class PendingRequests extends RequestRows {
     private final RowQueue[] waitQueues = new RowQueue[MAX_SITE_COUNT * MAX_SITE_COUNT];
 
     PendingRequests(StateStore store, OriginLogs logs, Transitions transitions, int localSite) {
-        super(store, LAYOUT);
+        super(store, "pendingRequests", LAYOUT);
         this.logs = logs;
         this.transitions = transitions;
         this.localSite = localSite;
-        reviewQueue = new RowQueue(store, 1);
-        Arrays.setAll(waitQueues, _ -> new RowQueue(store, WAIT_WIDTH));
+        reviewQueue = new RowQueue(store, "pendingRequests.reviewQueue", 1);
+        Arrays.setAll(waitQueues, index -> new RowQueue(store, "pendingRequests.waitQueues" + index, WAIT_WIDTH));
     }
 
     public int getKind(int request) {

@@ -79,16 +79,18 @@ public final class Postings extends RequestRows {
     private int expectedPosting;
 
     Postings(StateStore store, Books books, int maxRetainedRequests) {
-        super(store, LAYOUT);
+        super(store, "postings", LAYOUT);
         this.books = books;
-        trees = store.createAddedState(() -> new SumTrees(store, table, TREE_ENTRY));
+        trees = new SumTrees(store, "postings.trees", table, TREE_ENTRY);
         treeWriter = new SumTreeWriter(trees);
-        store.reserveScalars(1);
-        accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
+        accountLists = new CircularLists(store, "postings.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         closedTotals = new RecentTable(
-                store, Math.max(1, maxRetainedRequests / REQUESTS_PER_CLOSED_POSTING), CLOSED_POSTINGS_PER_BUCKET);
-        minimumCount = store.createScalar();
-        reviewQueue = new RowQueue(store, 1);
+                store,
+                "postings.closedTotals",
+                Math.max(1, maxRetainedRequests / REQUESTS_PER_CLOSED_POSTING),
+                CLOSED_POSTINGS_PER_BUCKET);
+        minimumCount = store.createScalar("postings.minimumCount");
+        reviewQueue = new RowQueue(store, "postings.reviewQueue", 1);
     }
 
     /** Returns the trees, by book. Keys are (rank, priority timestamp); a threshold is the smallest valid fill. */

@@ -29,7 +29,7 @@ public final class RecentTransfers {
     private final Membership membership;
 
     RecentTransfers(StateStore store, OriginLogs logs, Membership membership) {
-        transfers = new RowQueue(store, LAYOUT.getWidth());
+        transfers = new RowQueue(store, "recentTransfers.transfers", LAYOUT.getWidth());
         this.logs = logs;
         this.membership = membership;
     }

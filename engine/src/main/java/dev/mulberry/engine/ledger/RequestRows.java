@@ -6,8 +6,8 @@ import dev.mulberry.engine.state.StateStore;
 
 /** Rows keyed by (account, instrument, request id), which is how every request and event names its target. */
 public class RequestRows extends KeyedRows {
-    protected RequestRows(StateStore store, RowLayout layout) {
-        super(store, layout);
+    protected RequestRows(StateStore store, String name, RowLayout layout) {
+        super(store, name, layout);
     }
 
     /** Returns a row with the key, or {@code NO_ROW}. {@link #findNext} gives any others. */

@@ -71,9 +71,9 @@ public final class RequestTable {
     private final EngineSettings settings;
 
     RequestTable(StateStore store, ShardClock clock, OriginLogs logs, Membership membership, EngineSettings settings) {
-        entries = new RecentTable(store, settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
-        accounts = store.createTable(2);
-        highestMassCancelId = store.createTrailingScalar();
+        entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
+        accounts = store.createTable("requestTable.accounts", 2);
+        highestMassCancelId = store.createScalar("requestTable.highestMassCancelId");
         this.clock = clock;
         this.logs = logs;
         this.membership = membership;

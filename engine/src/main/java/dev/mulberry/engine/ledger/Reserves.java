@@ -55,8 +55,10 @@ public final class Reserves {
     private final int localSite;
 
     Reserves(StateStore store, OriginLogs logs, Membership membership, Escrow escrow, int localSite) {
-        custodians = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
-        Arrays.setAll(undecidedMoves, _ -> new RowQueue(store, MOVE_LAYOUT.getWidth()));
+        custodians = store.createSmallTable("reserves.custodians", MAX_SITE_COUNT, LAYOUT.getWidth());
+        Arrays.setAll(
+                undecidedMoves,
+                index -> new RowQueue(store, "reserves.undecidedMoves" + index, MOVE_LAYOUT.getWidth()));
         this.logs = logs;
         this.membership = membership;
         this.escrow = escrow;

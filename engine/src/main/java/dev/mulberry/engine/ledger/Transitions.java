@@ -28,8 +28,8 @@ public final class Transitions {
     private final Scalar count;
 
     Transitions(StateStore store) {
-        table = store.createTable(1);
-        count = store.createScalar();
+        table = store.createTable("transitions.table", 1);
+        count = store.createScalar("transitions.count");
     }
 
     public int getCount() {

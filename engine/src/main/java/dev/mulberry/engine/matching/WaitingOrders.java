@@ -44,14 +44,14 @@ public final class WaitingOrders extends RequestRows {
     private final Scalar nextTimerNanos;
 
     public WaitingOrders(StateStore store, Books books) {
-        super(store, LAYOUT);
+        super(store, "waitingOrders", LAYOUT);
         priorityTrees = books.createOrderTrees(table, PRIORITY_COLUMNS);
-        timers = new Treaps(store.createTable(1), 0, table, TIMER_COLUMNS);
-        store.reserveScalars(2);
-        nextTimerNanos = store.createScalar();
+        timers = new Treaps(store.createTable("waitingOrders.timerRoot", 1), 0, table, TIMER_COLUMNS);
+        nextTimerNanos = store.createScalar("waitingOrders.nextTimerNanos");
         nextTimerNanos.set(NEVER);
-        accountLists = new CircularLists(store, table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
-        bookTotals = store.createTable(BOOK_TIMER_COUNT + 1);
+        accountLists =
+                new CircularLists(store, "waitingOrders.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
+        bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_TIMER_COUNT + 1);
     }
 
     public CircularLists getAccountLists() {

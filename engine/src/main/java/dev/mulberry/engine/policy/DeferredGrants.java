@@ -32,9 +32,9 @@ final class DeferredGrants {
     private final RowQueue queue;
 
     DeferredGrants(StateStore store) {
-        rows = new KeyedRows(store, LAYOUT);
+        rows = new KeyedRows(store, "deferredGrants", LAYOUT);
         table = rows.getTable();
-        queue = new RowQueue(store, 1);
+        queue = new RowQueue(store, "deferredGrants.queue", 1);
     }
 
     void add(Grant grant, long dueNanos) {

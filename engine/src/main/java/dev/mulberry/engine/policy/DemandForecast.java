@@ -40,7 +40,7 @@ final class DemandForecast {
     private final Controls controls;
 
     DemandForecast(ShardState state) {
-        books = state.store().createTable(LAYOUT.getWidth());
+        books = state.store().createTable("demandForecast.books", LAYOUT.getWidth());
         clock = state.clock();
         controls = state.controls();
     }

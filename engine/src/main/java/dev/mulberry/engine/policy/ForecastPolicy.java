@@ -54,7 +54,7 @@ final class ForecastPolicy implements QuotaPolicy {
         this.forecast = forecast;
         this.mover = mover;
         localSite = state.getLocalSite();
-        nextTransferNanos = state.store().createTable(MAX_SITE_COUNT);
+        nextTransferNanos = state.store().createTable("forecastPolicy.nextTransferNanos", MAX_SITE_COUNT);
     }
 
     @Override

@@ -60,8 +60,8 @@ final class QuotaGranter {
         this.orders = orders;
         this.quotaRequester = quotaRequester;
         this.mover = mover;
-        claims = state.store().createTable(CLAIM_LAYOUT.getWidth());
-        lastClaimExpiryNanos = state.store().createScalar();
+        claims = state.store().createTable("quotaGranter.claims", CLAIM_LAYOUT.getWidth());
+        lastClaimExpiryNanos = state.store().createScalar("quotaGranter.lastClaimExpiryNanos");
         localSite = state.getLocalSite();
     }
 

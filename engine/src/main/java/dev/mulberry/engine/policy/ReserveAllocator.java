@@ -56,11 +56,11 @@ final class ReserveAllocator {
         this.orders = orders;
         this.forecast = forecast;
         this.mover = mover;
-        nextReviewNanos = state.store().createScalar();
+        nextReviewNanos = state.store().createScalar("reserveAllocator.nextReviewNanos");
         nextReviewNanos.set(Long.MAX_VALUE);
         localSite = state.getLocalSite();
-        reviewNanos = state.store().createTable(1);
-        reviewQueue = new RowQueue(state.store(), 1);
+        reviewNanos = state.store().createTable("reserveAllocator.reviewNanos", 1);
+        reviewQueue = new RowQueue(state.store(), "reserveAllocator.reviewQueue", 1);
     }
 
     /** Proposes to release a posting's reserve if a fill left its share low. The caller flushes. */

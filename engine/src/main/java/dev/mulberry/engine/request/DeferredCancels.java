@@ -19,7 +19,7 @@ final class DeferredCancels {
     private final RowQueue queue;
 
     DeferredCancels(StateStore store) {
-        queue = new RowQueue(store, TARGET_REQUEST_ID + 1);
+        queue = new RowQueue(store, "deferredCancels.queue", TARGET_REQUEST_ID + 1);
     }
 
     int getCount() {

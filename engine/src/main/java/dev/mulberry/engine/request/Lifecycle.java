@@ -47,11 +47,12 @@ public final class Lifecycle {
         amends = new Amends(state, log);
         massCancels = new MassCancels(state, log, orders, cancels);
         deferredCancels = new DeferredCancels(state.store());
-        remoteOrders = state.store().createAddedState(() -> new RemoteOrders(state, log));
-        postingScan = new RowScan(state.store(), postings);
-        pendingScan = new RowScan(state.store(), pending);
-        bookScan = new RowScan(state.store(), state.books().getRows());
-        scannedTransitionCount = state.store().createScalar();
+        remoteOrders = new RemoteOrders(state, log);
+        postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
+        pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
+        bookScan =
+                new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
+        scannedTransitionCount = state.store().createScalar("lifecycle.scannedTransitionCount");
     }
 
     /** Returns whether the request is an order that waits here, or a posting that no cancel has stopped here. */

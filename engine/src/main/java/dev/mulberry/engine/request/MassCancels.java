@@ -57,7 +57,7 @@ public final class MassCancels {
         this.log = log;
         this.cancels = cancels;
         localSite = state.getLocalSite();
-        jobs = new RowQueue(state.store(), LAYOUT.getWidth());
+        jobs = new RowQueue(state.store(), "massCancels.jobs", LAYOUT.getWidth());
     }
 
     void acceptRequest(Request request) {

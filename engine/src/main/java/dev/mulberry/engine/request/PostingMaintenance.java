@@ -36,8 +36,8 @@ final class PostingMaintenance {
         this.log = log;
         this.mover = mover;
         localSite = state.getLocalSite();
-        nextSuspensionNanos = state.store().createScalar();
-        awaitsReserve = state.store().createScalar();
+        nextSuspensionNanos = state.store().createScalar("postingMaintenance.nextSuspensionNanos");
+        awaitsReserve = state.store().createScalar("postingMaintenance.awaitsReserve");
     }
 
     /** Returns the shard time from which all postings need another review. */

@@ -36,10 +36,10 @@ final class RemoteOrders extends RequestRows {
     private final RowScan scan;
 
     RemoteOrders(ShardState state, EventLog log) {
-        super(state.store(), LAYOUT);
+        super(state.store(), "remoteOrders", LAYOUT);
         this.state = state;
         this.log = log;
-        scan = new RowScan(state.store(), this);
+        scan = new RowScan(state.store(), "remoteOrders.scan", this);
     }
 
     RowScan getScan() {

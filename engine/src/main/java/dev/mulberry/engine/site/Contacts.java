@@ -21,7 +21,7 @@ public final class Contacts {
     private final Membership membership;
 
     public Contacts(StateStore store, Membership membership) {
-        sites = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
+        sites = store.createSmallTable("contacts.sites", MAX_SITE_COUNT, LAYOUT.getWidth());
         this.membership = membership;
     }
 

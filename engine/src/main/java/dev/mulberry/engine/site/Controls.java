@@ -23,13 +23,13 @@ public final class Controls {
     private final Scalar rulesVersion;
 
     public Controls(StateStore store) {
-        version = store.createScalar();
-        venueHalted = store.createScalar();
-        haltedInstruments = new IntMap(store);
-        disabledAccounts = new IntMap(store);
-        disconnectTimeoutsMillis = new IntMap(store);
-        policyValues = store.createSmallTable(PARK_IDLE_MILLIS + 1, 1);
-        rulesVersion = store.createTrailingScalar();
+        version = store.createScalar("controls.version");
+        venueHalted = store.createScalar("controls.venueHalted");
+        haltedInstruments = new IntMap(store, "controls.haltedInstruments");
+        disabledAccounts = new IntMap(store, "controls.disabledAccounts");
+        disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
+        policyValues = store.createSmallTable("controls.policyValues", PARK_IDLE_MILLIS + 1, 1);
+        rulesVersion = store.createScalar("controls.rulesVersion");
         setPolicySettings(PolicySettings.DEFAULT);
     }
 

@@ -30,9 +30,9 @@ public final class Membership {
     private final int siteCount;
 
     public Membership(StateStore store, OriginLogs logs, int localSite, int siteCount) {
-        sites = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
-        cutoffsByIncarnation = store.createTable(MAX_SITE_COUNT);
-        localIncarnation = store.createScalar();
+        sites = store.createSmallTable("membership.sites", MAX_SITE_COUNT, LAYOUT.getWidth());
+        cutoffsByIncarnation = store.createTable("membership.cutoffsByIncarnation", MAX_SITE_COUNT);
+        localIncarnation = store.createScalar("membership.localIncarnation");
         this.logs = logs;
         this.localSite = localSite;
         this.siteCount = siteCount;

@@ -25,8 +25,8 @@ public final class OriginLogs {
     private final Scalar reportedConfirmedIndex;
 
     public OriginLogs(StateStore store, int localSite) {
-        table = store.createSmallTable(MAX_SITE_COUNT, LAYOUT.getWidth());
-        reportedConfirmedIndex = store.createTrailingScalar();
+        table = store.createSmallTable("originLogs.table", MAX_SITE_COUNT, LAYOUT.getWidth());
+        reportedConfirmedIndex = store.createScalar("originLogs.reportedConfirmedIndex");
         this.localSite = localSite;
     }
 

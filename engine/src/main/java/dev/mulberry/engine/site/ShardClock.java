@@ -15,8 +15,8 @@ public final class ShardClock {
     private long wallNanos;
 
     public ShardClock(StateStore store) {
-        shardTimeNanos = store.createScalar();
-        lastTimestamp = store.createScalar();
+        shardTimeNanos = store.createScalar("shardClock.shardTimeNanos");
+        lastTimestamp = store.createScalar("shardClock.lastTimestamp");
     }
 
     public void beginEntry(long entryWallNanos, long entryShardTimeNanos) {

@@ -13,8 +13,8 @@ public final class CircularLists {
     private final int previousColumn;
     private final int nextColumn;
 
-    public CircularLists(StateStore store, Table rows, int previousColumn, int nextColumn) {
-        lists = store.createTable(1);
+    public CircularLists(StateStore store, String name, Table rows, int previousColumn, int nextColumn) {
+        lists = store.createTable(name + ".lists", 1);
         this.rows = rows;
         this.previousColumn = previousColumn;
         this.nextColumn = nextColumn;

@@ -11,8 +11,8 @@ public final class IntMap {
 
     private final KeyedRows rows;
 
-    public IntMap(StateStore store) {
-        rows = new KeyedRows(store, LAYOUT);
+    public IntMap(StateStore store, String name) {
+        rows = new KeyedRows(store, name, LAYOUT);
     }
 
     public int get(int key) {

@@ -16,10 +16,10 @@ public class KeyedRows extends RowPool {
     private final Table buckets;
     private final Scalar splitCount;
 
-    public KeyedRows(StateStore store, RowLayout layout) {
-        super(store, layout.getWidth());
-        buckets = store.createTable(1);
-        splitCount = store.createScalar();
+    public KeyedRows(StateStore store, String name, RowLayout layout) {
+        super(store, name, layout.getWidth());
+        buckets = store.createTable(name + ".buckets", 1);
+        splitCount = store.createScalar(name + ".splitCount");
     }
 
     /** Returns a layout that has this class's columns, for the caller to extend. */

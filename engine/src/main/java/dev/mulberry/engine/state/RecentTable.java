@@ -35,11 +35,11 @@ public final class RecentTable {
     private final int[] batchBuckets = new int[BATCH_SIZE];
 
     /** Creates a table whose {@code capacity} and {@code entriesPerBucket} are powers of two. */
-    public RecentTable(StateStore store, int capacity, int entriesPerBucket) {
-        entries = store.createTable(LAYOUT.getWidth());
-        buckets = store.createTable(1);
-        lastSequence = store.createScalar();
-        evictedSequence = store.createScalar();
+    public RecentTable(StateStore store, String name, int capacity, int entriesPerBucket) {
+        entries = store.createTable(name + ".entries", LAYOUT.getWidth());
+        buckets = store.createTable(name + ".buckets", 1);
+        lastSequence = store.createScalar(name + ".lastSequence");
+        evictedSequence = store.createScalar(name + ".evictedSequence");
         this.capacity = capacity;
         // With spare room in the ring, the newest entries never share a page with the oldest, which can be discarded.
         ringMask = 2 * Math.max(capacity, entries.getRowsPerBlock()) - 1;

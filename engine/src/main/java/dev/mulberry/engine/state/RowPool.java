@@ -9,11 +9,11 @@ public class RowPool {
     private final Scalar firstFreeRow;
     private final Scalar count;
 
-    RowPool(StateStore store, int width) {
-        table = store.createTable(width);
-        lastRow = store.createScalar();
-        firstFreeRow = store.createScalar();
-        count = store.createScalar();
+    RowPool(StateStore store, String name, int width) {
+        table = store.createTable(name, width);
+        lastRow = store.createScalar(name + ".lastRow");
+        firstFreeRow = store.createScalar(name + ".firstFreeRow");
+        count = store.createScalar(name + ".count");
     }
 
     public final Table getTable() {

@@ -12,11 +12,11 @@ public final class RowQueue {
     private final Scalar head;
     private final Scalar tail;
 
-    public RowQueue(StateStore store, int width) {
-        pool = new RowPool(store, FIRST_VALUE + width);
+    public RowQueue(StateStore store, String name, int width) {
+        pool = new RowPool(store, name, FIRST_VALUE + width);
         table = pool.getTable();
-        head = store.createScalar();
-        tail = store.createScalar();
+        head = store.createScalar(name + ".head");
+        tail = store.createScalar(name + ".tail");
     }
 
     public boolean isEmpty() {

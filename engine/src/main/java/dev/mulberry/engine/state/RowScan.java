@@ -7,9 +7,9 @@ public final class RowScan {
     private final RowPool pool;
     private final Scalar nextRow;
 
-    public RowScan(StateStore store, RowPool pool) {
+    public RowScan(StateStore store, String name, RowPool pool) {
         this.pool = pool;
-        nextRow = store.createScalar();
+        nextRow = store.createScalar(name + ".nextRow");
     }
 
     /** Starts again. Every row that is live from now until the scan ends is visited. */

@@ -31,6 +31,20 @@ public final class SmallTable {
         return get(row, column);
     }
 
+    int getWidth() {
+        return width;
+    }
+
+    int getRowCount() {
+        return cells.length / width;
+    }
+
+    SmallTable copy() {
+        SmallTable copy = new SmallTable(getRowCount(), width);
+        System.arraycopy(cells, 0, copy.cells, 0, cells.length);
+        return copy;
+    }
+
     long[] getCells() {
         return cells;
     }

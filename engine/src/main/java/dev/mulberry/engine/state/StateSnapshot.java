@@ -1,35 +1,40 @@
 package dev.mulberry.engine.state;
 
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /**
  * An immutable capture of a {@link StateStore}, for one use on any thread. {@link #writeTo}, {@link #computeHash} and
  * {@link #close} each end it; until then the engine copies each unread block that it changes.
  *
- * <p>The format is a version and a layout hash, then for each table its non-zero blocks as (index, little-endian longs)
- * and an end marker. The snapshot store adds the checksum.
+ * <p>docs/formats.md describes the format. The snapshot store adds the checksum.
  */
 public final class StateSnapshot implements AutoCloseable {
-    static final int FORMAT_VERSION = 2;
-    private static final int END_OF_TABLE = -1;
-    private static final int MAX_BLOCK_INDEX = Integer.MAX_VALUE / Table.MAX_BLOCK_LONGS;
+    static final int FORMAT_VERSION = 3;
+    static final int END_OF_TABLE = -1;
 
-    private final int layoutHash;
-    private final List<TableCapture> tables;
+    private final List<Named<Long>> scalars;
+    private final List<Named<SmallTable>> smallTables;
+    private final List<Named<TableCapture>> tables;
     private final AtomicBoolean consumed = new AtomicBoolean();
 
-    StateSnapshot(int layoutHash, List<TableCapture> tables) {
-        this.layoutHash = layoutHash;
-        this.tables = tables;
+    private record Named<T>(String name, T content) {}
+
+    StateSnapshot(
+            SortedMap<String, Scalar> scalars,
+            SortedMap<String, SmallTable> smallTables,
+            SortedMap<String, Table> tables) {
+        this.scalars = captureParts(scalars, Scalar::get);
+        this.smallTables = captureParts(smallTables, SmallTable::copy);
+        this.tables = captureParts(tables, Table::capture);
     }
 
     /** Writes the state and leaves {@code output} open. */
@@ -37,41 +42,33 @@ public final class StateSnapshot implements AutoCloseable {
         markConsumed();
         try {
             DataOutputStream data = new DataOutputStream(output);
-            ByteBuffer bytes = allocateBlockBuffer();
             data.writeInt(FORMAT_VERSION);
-            data.writeInt(layoutHash);
-            long[] block = new long[Table.MAX_BLOCK_LONGS];
-            for (TableCapture table : tables) {
-                for (int index = 0; index < table.getBlockCount(); index++) {
-                    if (table.readBlock(index, block)) {
-                        data.writeInt(index);
-                        bytes.asLongBuffer().put(block);
-                        data.write(bytes.array(), bytes.arrayOffset(), table.getBlockLongs() * Long.BYTES);
-                    }
-                }
-                table.close();
-                data.writeInt(END_OF_TABLE);
-            }
+            writeScalars(data);
+            writeSmallTables(data);
+            writeTables(data);
         } finally {
-            tables.forEach(TableCapture::close);
+            closeTables();
         }
     }
 
     /** Returns a hash that is equal on replicas that have applied the same entries. */
     public long computeHash() {
         markConsumed();
-        long hash = layoutHash;
+        long hash = scalars.stream().mapToLong(Named::content).reduce(0, KeyHash::combine);
+        for (Named<SmallTable> table : smallTables) {
+            hash = Arrays.stream(table.content().getCells()).reduce(hash, KeyHash::combine);
+        }
         long[] block = new long[Table.MAX_BLOCK_LONGS];
-        for (TableCapture table : tables) {
-            for (int index = 0; index < table.getBlockCount(); index++) {
-                if (table.readBlock(index, block)) {
-                    hash = Arrays.stream(block, 0, table.getBlockLongs())
+        for (Named<TableCapture> table : tables) {
+            for (int index = 0; index < table.content().getBlockCount(); index++) {
+                if (table.content().readBlock(index, block)) {
+                    hash = Arrays.stream(block, 0, table.content().getBlockLongs())
                             .reduce(KeyHash.combine(hash, index), KeyHash::combine);
                 }
             }
             hash = KeyHash.combine(hash, END_OF_TABLE);
         }
-        tables.forEach(TableCapture::close);
+        closeTables();
         return hash;
     }
 
@@ -79,43 +76,62 @@ public final class StateSnapshot implements AutoCloseable {
     @Override
     public void close() {
         if (!consumed.getAndSet(true)) {
-            tables.forEach(TableCapture::close);
+            closeTables();
         }
     }
 
-    static int readVersion(InputStream input) throws IOException {
-        int version = new DataInputStream(input).readInt();
-        if (version < 1 || version > FORMAT_VERSION) {
-            throw new IOException("engine snapshot has format version " + version + ", but this release reads 1 to "
-                    + FORMAT_VERSION);
-        }
-        return version;
+    static ByteBuffer allocateBlockBuffer() {
+        return ByteBuffer.allocate(Table.MAX_BLOCK_LONGS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    static void readTables(InputStream input, int expectedLayoutHash, List<Table> tables) throws IOException {
-        DataInputStream data = new DataInputStream(input);
-        int layoutHash = data.readInt();
-        if (layoutHash != expectedLayoutHash) {
-            throw new IOException("engine snapshot has layout %08x, but this release reads %08x for its format version"
-                    .formatted(layoutHash, expectedLayoutHash));
+    private static <T, C> List<Named<C>> captureParts(SortedMap<String, T> parts, Function<T, C> capture) {
+        return parts.entrySet().stream()
+                .map(part -> new Named<>(part.getKey(), capture.apply(part.getValue())))
+                .toList();
+    }
+
+    private void writeScalars(DataOutputStream data) throws IOException {
+        data.writeInt(scalars.size());
+        for (Named<Long> scalar : scalars) {
+            data.writeUTF(scalar.name());
+            data.writeLong(scalar.content());
         }
-        ByteBuffer bytes = allocateBlockBuffer();
-        for (Table table : tables) {
-            table.discardAllPages();
-            for (int index = data.readInt(); index != END_OF_TABLE; index = data.readInt()) {
-                if (index < 0 || index > MAX_BLOCK_INDEX) {
-                    throw new IOException(
-                            "engine snapshot has block index " + index + ", outside 0.." + MAX_BLOCK_INDEX);
-                }
-                data.readFully(bytes.array(), bytes.arrayOffset(), table.getBlockLongs() * Long.BYTES);
-                int row = index * table.getRowsPerBlock();
-                bytes.asLongBuffer().get(table.getWritablePage(row), table.getOffset(row), table.getBlockLongs());
+    }
+
+    private void writeSmallTables(DataOutputStream data) throws IOException {
+        data.writeInt(smallTables.size());
+        for (Named<SmallTable> table : smallTables) {
+            data.writeUTF(table.name());
+            data.writeInt(table.content().getWidth());
+            data.writeInt(table.content().getRowCount());
+            for (long cell : table.content().getCells()) {
+                data.writeLong(cell);
             }
         }
     }
 
-    private static ByteBuffer allocateBlockBuffer() {
-        return ByteBuffer.allocate(Table.MAX_BLOCK_LONGS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private void writeTables(DataOutputStream data) throws IOException {
+        ByteBuffer bytes = allocateBlockBuffer();
+        long[] block = new long[Table.MAX_BLOCK_LONGS];
+        data.writeInt(tables.size());
+        for (Named<TableCapture> namedTable : tables) {
+            TableCapture table = namedTable.content();
+            data.writeUTF(namedTable.name());
+            data.writeInt(table.getWidth());
+            for (int index = 0; index < table.getBlockCount(); index++) {
+                if (table.readBlock(index, block)) {
+                    data.writeInt(index);
+                    bytes.asLongBuffer().put(block);
+                    data.write(bytes.array(), bytes.arrayOffset(), table.getBlockLongs() * Long.BYTES);
+                }
+            }
+            table.close();
+            data.writeInt(END_OF_TABLE);
+        }
+    }
+
+    private void closeTables() {
+        tables.forEach(table -> table.content().close());
     }
 
     private void markConsumed() {

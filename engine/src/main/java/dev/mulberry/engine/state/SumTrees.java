@@ -22,8 +22,8 @@ public final class SumTrees {
     private final TreeNodes nodes;
 
     /** Creates empty trees over {@code rows}, whose long column {@code entryColumn} they own. */
-    public SumTrees(StateStore store, Table rows, int entryColumn) {
-        nodes = new TreeNodes(store, rows, entryColumn);
+    public SumTrees(StateStore store, String name, Table rows, int entryColumn) {
+        nodes = new TreeNodes(store, name, rows, entryColumn);
     }
 
     public long getMajorKey(int row) {

@@ -46,7 +46,7 @@ public final class Table {
 
     Table(int width) {
         this.width = width;
-        int rowsPerPage = Integer.highestOneBit(MAX_PAGE_LONGS / width);
+        int rowsPerPage = computeRowsPerPage(width);
         pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
         rowMask = rowsPerPage - 1;
     }
@@ -115,6 +115,14 @@ public final class Table {
         Arrays.fill(getWritablePage(row), start, start + width, 0);
     }
 
+    static int computeRowsPerPage(int width) {
+        return Integer.highestOneBit(MAX_PAGE_LONGS / width);
+    }
+
+    int getWidth() {
+        return width;
+    }
+
     int getRowsPerPage() {
         return rowMask + 1;
     }
@@ -141,7 +149,7 @@ public final class Table {
 
     TableCapture capture() {
         captures.removeIf(TableCapture::isClosed);
-        captures.add(new TableCapture(pages.clone(), getBlockLongs()));
+        captures.add(new TableCapture(pages.clone(), width, getBlockLongs()));
         captureMask = Integer.MAX_VALUE;
         return captures.getLast();
     }

@@ -15,14 +15,20 @@ final class TableCapture {
     private static final long[] READ = {};
 
     private final long[][] pages;
+    private final int width;
     private final int blockLongs;
     private final AtomicReferenceArray<long @Nullable []> savedBlocks;
     private volatile boolean closed;
 
-    TableCapture(long[][] pages, int blockLongs) {
+    TableCapture(long[][] pages, int width, int blockLongs) {
         this.pages = pages;
+        this.width = width;
         this.blockLongs = blockLongs;
         savedBlocks = new AtomicReferenceArray<>(pages.length * Table.BLOCKS_PER_PAGE);
+    }
+
+    int getWidth() {
+        return width;
     }
 
     int getBlockCount() {

@@ -41,13 +41,13 @@ final class TreeNodes {
     private final Scalar firstFreeNode;
     private final Scalar thresholdsUsed;
 
-    TreeNodes(StateStore store, Table indexedRows, int entryColumn) {
-        table = store.createTable(WIDTH);
+    TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
+        table = store.createTable(name, WIDTH);
         this.indexedRows = indexedRows;
         this.entryColumn = entryColumn;
-        allocatedNodeCount = store.createScalar();
-        thresholdsUsed = store.createScalar();
-        firstFreeNode = store.createScalar();
+        allocatedNodeCount = store.createScalar(name + ".allocatedNodeCount");
+        thresholdsUsed = store.createScalar(name + ".thresholdsUsed");
+        firstFreeNode = store.createScalar(name + ".firstFreeNode");
     }
 
     static int getRoot(int tree) {

@@ -12,7 +12,7 @@ class RecentTableTest {
     private static final int RETAINED_COUNT = 20 * BURST_SIZE;
 
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final RecentTable table = new RecentTable(new StateStore(), 1 << 19, 64);
+    private final RecentTable table = new RecentTable(new StateStore(), "recent", 1 << 19, 64);
     private long lastKey;
 
     @Test

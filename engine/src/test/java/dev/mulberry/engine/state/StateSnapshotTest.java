@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class StateSnapshotTest {
     private final StateStore store = new StateStore();
-    private final RecentTable table = new RecentTable(store, 1024, 64);
+    private final RecentTable table = new RecentTable(store, "recent", 1024, 64);
 
     @Test
     void snapshotKeepsTheCapturedStateWhilePagesAreOverwrittenAndRecycled() throws IOException {
@@ -26,7 +26,7 @@ class StateSnapshotTest {
         appendKeys(3000, 9000);
 
         StateStore restoredStore = new StateStore();
-        RecentTable restored = new RecentTable(restoredStore, 1024, 64);
+        RecentTable restored = new RecentTable(restoredStore, "recent", 1024, 64);
         restoredStore.restore(new ByteArrayInputStream(writeSnapshot(snapshot)));
 
         assertThat(restored.find(0, 2999)).isEqualTo(2999);
@@ -38,9 +38,9 @@ class StateSnapshotTest {
     @Test
     void overlappingSnapshotsAreExactWhileAnotherThreadReadsThem() {
         StateStore referenceStore = new StateStore();
-        RecentTable reference = new RecentTable(referenceStore, 1 << 14, 64);
+        RecentTable reference = new RecentTable(referenceStore, "recent", 1 << 14, 64);
         StateStore busyStore = new StateStore();
-        RecentTable busy = new RecentTable(busyStore, 1 << 14, 64);
+        RecentTable busy = new RecentTable(busyStore, "recent", 1 << 14, 64);
         List<Long> expectedHashes = new ArrayList<>();
         List<CompletableFuture<Long>> hashes = new ArrayList<>();
 
@@ -57,11 +57,27 @@ class StateSnapshotTest {
     }
 
     @Test
-    void snapshotOfAnotherLayoutIsRefused() throws IOException {
+    void snapshotWithAnUnknownPartIsRefused() throws IOException {
         byte[] bytes = writeSnapshot(store.captureSnapshot());
 
         assertThatThrownBy(() -> new StateStore().restore(new ByteArrayInputStream(bytes)))
-                .hasMessageContaining("but this release reads");
+                .hasMessageContaining("recent.evictedSequence, which this release does not have");
+    }
+
+    @Test
+    void addedPartsRowsAndColumnsKeepTheirInitialValues() throws IOException {
+        StateStore older = new StateStore();
+        fillParts(older.createTable("rows", 3), older.createSmallTable("sites", 2, 2));
+        StateStore expected = createExtendedStore(true);
+        StateStore restored = createExtendedStore(false);
+
+        restored.restore(new ByteArrayInputStream(writeSnapshot(older.captureSnapshot())));
+
+        byte[] newerBytes = writeSnapshot(restored.captureSnapshot());
+        assertThat(newerBytes).isEqualTo(writeSnapshot(expected.captureSnapshot()));
+        older.createScalar("added");
+        assertThatThrownBy(() -> older.restore(new ByteArrayInputStream(newerBytes)))
+                .hasMessageContaining("3 columns in sites, but this release reads 1 to 2");
     }
 
     @Test
@@ -75,6 +91,25 @@ class StateSnapshotTest {
             damaged[random.nextInt(round % 2 == 0 ? 16 : damaged.length)] = (byte) random.nextInt();
             assertThatThrownBy(() -> store.restore(new ByteArrayInputStream(damaged)))
                     .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static StateStore createExtendedStore(boolean filled) {
+        StateStore extended = new StateStore();
+        extended.createScalar("added").set(7);
+        extended.createTable("addedRows", 1);
+        SmallTable sites = extended.createSmallTable("sites", 3, 3);
+        Table rows = extended.createTable("rows", 5);
+        if (filled) {
+            fillParts(rows, sites);
+        }
+        return extended;
+    }
+
+    private static void fillParts(Table rows, SmallTable sites) {
+        for (int row = 0; row < 10_000; row++) {
+            rows.set(row, row % 3, row);
+            sites.add(row % 2, row % 3 % 2, row);
         }
     }
 

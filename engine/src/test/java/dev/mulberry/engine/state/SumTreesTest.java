@@ -17,7 +17,7 @@ class SumTreesTest {
     private record Item(int row, long majorKey, long minorKey, long weight, long threshold) {}
 
     private final StateStore store = new StateStore();
-    private final SumTrees trees = new SumTrees(store, store.createTable(1), 0);
+    private final SumTrees trees = new SumTrees(store, "trees", store.createTable("rows", 1), 0);
     private final SumTreeWriter writer = new SumTreeWriter(trees);
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Item> items = new ArrayList<>();
