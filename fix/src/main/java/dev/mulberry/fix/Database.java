@@ -46,8 +46,9 @@ final class Database implements AutoCloseable {
 
     private Database(Path file, boolean autoCommit) throws IOException {
         try {
-            connection = DriverManager.getConnection("jdbc:sqlite:" + file.toUri()
-                    + "?journal_mode=WAL&synchronous=FULL&cache_size=-65536&jdbc.get_generated_keys=false");
+            connection = DriverManager.getConnection(
+                    "jdbc:sqlite:" + file.toUri()
+                            + "?journal_mode=WAL&synchronous=FULL&fullfsync=true&cache_size=-65536&jdbc.get_generated_keys=false");
             connection.setAutoCommit(autoCommit);
         } catch (SQLException e) {
             throw new IOException("cannot open " + file + ": " + e.getMessage(), e);

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file on the local disk.
  *
- * <p>A {@code DIRECT} file is opened with {@code O_DIRECT | O_DSYNC}: a write is one system call that returns when the
- * data is durable, and {@link #sync} has nothing left to do. The JDK copies heap arrays through an aligned buffer.
+ * <p>A {@code DIRECT} file is opened with {@code O_DIRECT | O_DSYNC}. On Linux a write is then one system call that
+ * returns when the data is durable, and {@link #sync} has nothing left to do. The JDK copies heap arrays through an
+ * aligned buffer.
  */
 final class LocalFile implements StorageFile {
     /** Larger background writes delay concurrent commits; see journal/background-write-pacing.md. */
     private static final int PACED_WRITE_BYTES = 128 * 1024;
+
+    /** On macOS only {@code F_FULLFSYNC}, which {@link FileChannel#force} issues, flushes the drive's cache. */
+    private final boolean isDsyncDurable = System.getProperty("os.name").equals("Linux");
 
     private final Path path;
     private final OpenMode mode;
@@ -73,7 +77,7 @@ final class LocalFile implements StorageFile {
     @Override
     public void write(long position, byte[] source, int offset, int length) throws IOException {
         int maxPieceBytes = mode == OpenMode.DIRECT ? length : PACED_WRITE_BYTES;
-        hasUnsyncedChanges |= mode != OpenMode.DIRECT;
+        hasUnsyncedChanges |= mode != OpenMode.DIRECT || !isDsyncDurable;
         int totalBytes = 0;
         while (totalBytes < length) {
             int pieceBytes = Math.min(maxPieceBytes, length - totalBytes);
