@@ -62,6 +62,18 @@ the 600 ms pair to stop.
 The SNTP client was checked against RFC 4330 section 10 and RFC 5905 section 7.4, as quoted by other implementations. It
 obeyed the kiss codes and the 15 s minimum, but did not back off from a silent server. It does now.
 
+## A machine that resumes with frozen clocks
+
+A hypervisor can freeze the wall and the raw clock together, and then the check sees nothing. With NTP servers, a whole site that
+resumed agreed with itself and its old samples, and stamped until the next poll: 16 s, or hours if its servers did not answer.
+
+Reference time that is certainly behind that of a majority of sites now has the whole distance added to its uncertainty. A probe
+reply that is ahead is evaluated at once instead of in the next round, which cuts the window from 1 s to 500 ms and a round trip.
+Only being behind counts, because a suspension never moves a clock ahead: two suspended sites do not stop the third.
+
+Rejected: stopping on the timestamp of one imported event. It would react within a few milliseconds under load, but one faulty
+site could then stop the other two. No check closes the window entirely, since a resumed site can fill before any packet arrives.
+
 ## What remains
 
 A clock that drifts slowly moves its group's median until it passes a neighbour. In a one-site cluster at

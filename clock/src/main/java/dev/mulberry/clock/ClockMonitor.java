@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class ClockMonitor {
     private final ClockGuard guard;
     private final Map<Integer, TimeEstimate> wallClocksByNode = new HashMap<>();
     private final Map<Integer, TimeEstimate> referencesByNode = new HashMap<>();
+    private List<List<Integer>> nodeIdsBySite = List.of();
     private @Nullable TimeEstimate reference;
 
     public ClockMonitor(int localNodeId, TimeSource timeSource, NtpSamples ntpSamples, ClockGuard guard) {
@@ -61,15 +63,25 @@ public final class ClockMonitor {
                 TimeEstimate.ofRoundTrip(sentNanos, nowNanos, reading.wallNanos(), 0),
                 TimeEstimate::refineWith);
         if (reading.referenceNanos() != ClockReading.NO_REFERENCE) {
-            referencesByNode.put(
-                    nodeId,
-                    TimeEstimate.ofRoundTrip(
-                            sentNanos, nowNanos, reading.referenceNanos(), reading.uncertaintyNanos()));
+            TimeEstimate peerReference =
+                    TimeEstimate.ofRoundTrip(sentNanos, nowNanos, reading.referenceNanos(), reading.uncertaintyNanos());
+            referencesByNode.put(nodeId, peerReference);
+            if (nodeId != localNodeId && isBehind(peerReference) && guard.mayStamp()) {
+                // This node may have been suspended with its clocks frozen, so it must not wait for the next round.
+                updateReference(nodeIdsBySite);
+            }
         }
+    }
+
+    private boolean isBehind(TimeEstimate peerReference) {
+        return reference != null
+                && peerReference.getEarliestNanos()
+                        > reference.advanceTo(peerReference.monotonicNanos()).getLatestNanos();
     }
 
     /** Recomputes and publishes reference time for a cluster whose sites have the given node ids. */
     public void updateReference(List<List<Integer>> nodeIdsBySite) {
+        this.nodeIdsBySite = nodeIdsBySite;
         // The local clocks are sampled like a peer's, so a pause between the reads only widens the uncertainty.
         recordReply(localNodeId, timeSource.getRawMonotonicNanos(), readClocks());
         long nowNanos = timeSource.getRawMonotonicNanos();
@@ -80,9 +92,8 @@ public final class ClockMonitor {
                 .filter(nodeIds -> nodeIds.contains(localNodeId))
                 .findFirst()
                 .orElse(List.of(localNodeId));
-        boolean isMeasured = ntpSamples.getServerCount() > 0
-                ? adoptNtpMedian(siteNodeIds, nowNanos)
-                : adoptSiteMedian(nodeIdsBySite, nowNanos);
+        boolean isMeasured =
+                ntpSamples.getServerCount() > 0 ? adoptNtpMedian(siteNodeIds, nowNanos) : adoptSiteMedian(nowNanos);
         if (!isMeasured) {
             adoptReference(findHoldover(siteNodeIds, nowNanos), ReferenceSource.HOLDOVER);
         }
@@ -102,13 +113,11 @@ public final class ClockMonitor {
         TimeEstimate siteMedian = REFERENCE_MEDIAN.findMedian(
                 getFreshSamples(referencesByNode, siteNodeIds, nowNanos), siteNodeIds.size(), measured);
         long distanceNanos = siteMedian == null ? 0 : Math.abs(measured.timeNanos() - siteMedian.timeNanos());
-        guard.publishReference(
-                new TimeEstimate(nowNanos, measured.timeNanos(), measured.uncertaintyNanos() + distanceNanos),
-                ReferenceSource.NTP);
+        publishReference(measured, distanceNanos, ReferenceSource.NTP);
         return true;
     }
 
-    private boolean adoptSiteMedian(List<List<Integer>> nodeIdsBySite, long nowNanos) {
+    private boolean adoptSiteMedian(long nowNanos) {
         TimeEstimate previous = reference != null
                 ? reference
                 : findPeerReference(nodeIdsBySite.stream().flatMap(List::stream).toList(), nowNanos);
@@ -149,8 +158,34 @@ public final class ClockMonitor {
             return false;
         }
         reference = reference == null ? estimate : reference.refineWith(estimate);
-        guard.publishReference(reference, source);
+        publishReference(reference, 0, source);
         return true;
+    }
+
+    private void publishReference(TimeEstimate estimate, long siteDistanceNanos, ReferenceSource source) {
+        boolean includesOtherSites = source == ReferenceSource.ALL_SITES || source == ReferenceSource.TWO_SITES;
+        long distanceNanos = Math.max(siteDistanceNanos, includesOtherSites ? 0 : measureLagBehindSites());
+        guard.publishReference(
+                new TimeEstimate(
+                        estimate.monotonicNanos(), estimate.timeNanos(), estimate.uncertaintyNanos() + distanceNanos),
+                source);
+    }
+
+    /**
+     * Returns how far reference time may be behind that of a majority of sites, or 0 unless it is certainly behind. A
+     * site that was suspended as a whole agrees with itself and with its NTP samples, so only other sites can show it.
+     */
+    private long measureLagBehindSites() {
+        long nowNanos = timeSource.getRawMonotonicNanos();
+        List<TimeEstimate> siteReferences = nodeIdsBySite.stream()
+                .map(nodeIds -> REFERENCE_MEDIAN.findMedian(
+                        getFreshSamples(referencesByNode, nodeIds, nowNanos), nodeIds.size(), null))
+                .filter(Objects::nonNull)
+                .toList();
+        TimeEstimate median = REFERENCE_MEDIAN.findMedian(siteReferences, nodeIdsBySite.size(), null);
+        return median != null && reference != null && isBehind(median)
+                ? median.getLatestNanos() - reference.getTimeAt(nowNanos)
+                : 0;
     }
 
     private static List<TimeEstimate> getFreshSamples(

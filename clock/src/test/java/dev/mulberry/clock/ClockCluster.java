@@ -31,6 +31,7 @@ final class ClockCluster {
         private long monotonicOriginNanos;
         private long daemonSlewNanos;
         private boolean isRunning;
+        private boolean isSuspended;
         private long[] ntpOffsetsMillis = {};
         private NtpSamples ntpSamples;
         private ClockMonitor monitor;
@@ -88,12 +89,17 @@ final class ClockCluster {
 
         private void runProbeRound() {
             scheduleTask(PROBE_INTERVAL_NANOS, this::runProbeRound);
+            if (isSuspended) {
+                return;
+            }
             for (int index = 0; isNtpReachable && index < ntpOffsetsMillis.length; index++) {
                 long serverNanos = trueNanos + ntpOffsetsMillis[index] * MILLISECOND_NANOS;
                 ntpSamples.recordSample(index, new TimeEstimate(getMonotonicNanos(), serverNanos, MILLISECOND_NANOS));
             }
             monitor.updateReference(nodeIdsBySite);
-            nodes.stream().filter(peer -> peer != this && peer.isRunning).forEach(this::sendProbe);
+            nodes.stream()
+                    .filter(peer -> peer != this && peer.isRunning && !peer.isSuspended)
+                    .forEach(this::sendProbe);
         }
 
         private void sendProbe(Node peer) {
@@ -137,6 +143,18 @@ final class ClockCluster {
 
     void isolateSite(char site) {
         isolatedSite = site;
+    }
+
+    /** Lets {@code duration} pass while the processes and all clocks of {@code site} are frozen. */
+    void suspendSite(char site, Duration duration) {
+        List<Node> siteNodes =
+                nodes.stream().filter(node -> node.name.charAt(0) == site).toList();
+        siteNodes.forEach(node -> node.isSuspended = true);
+        advanceTime(duration);
+        for (Node node : siteNodes) {
+            node.slewClocks(-duration.toMillis());
+            node.isSuspended = false;
+        }
     }
 
     void healPartition() {

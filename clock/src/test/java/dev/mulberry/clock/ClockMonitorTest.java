@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockMonitorTest {
@@ -258,6 +259,31 @@ class ClockMonitorTest {
         }
 
         assertFailingThroughout(ofSeconds(5), "a1");
+    }
+
+    /** No NTP poll follows the suspension, and the time limit is one probe interval and one round trip. */
+    @ParameterizedTest
+    @CsvSource({"true, 520", "true, 60000", "false, 2000", "false, 60000"})
+    void siteThatResumesWithFrozenClocksStopsOnTheFirstProbeReplies(boolean hasNtpServers, long frozenMillis) {
+        cluster = new ClockCluster(EXACT, EXACT, EXACT);
+        if (hasNtpServers) {
+            cluster.restartWithNtpServers(0);
+        }
+        cluster.advanceTime(Duration.ofMillis(2_100));
+
+        for (String name : List.of("b1", "b2", "b3")) {
+            cluster.getNode(name).isNtpReachable = false;
+        }
+        cluster.suspendSite('b', Duration.ofMillis(frozenMillis));
+        cluster.advanceTime(Duration.ofMillis(570));
+        assertFailingThroughout(ofSeconds(200), "b1", "b2", "b3");
+
+        for (String name : List.of("b1", "b2", "b3")) {
+            cluster.getNode(name).isNtpReachable = true;
+            cluster.getNode(name).setOffsetMillis(0);
+        }
+        cluster.advanceTime(ofSeconds(2));
+        assertFailingThroughout(ofSeconds(5));
     }
 
     @Test
