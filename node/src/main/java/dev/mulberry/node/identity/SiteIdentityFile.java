@@ -7,6 +7,8 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FormatHeader;
 import dev.mulberry.storage.StorageFile;
 import dev.mulberry.storage.history.ShardHistory;
+import dev.mulberry.storage.snapshot.SnapshotStore;
+import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** The record of a data directory's {@link SiteIdentity}. It is written before any other data. Every method blocks. */
 public final class SiteIdentityFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityFile.class);
-    private static final List<String> RAFT_DIRECTORIES = List.of("wal", "snapshots");
     private static final String QUARANTINE_DIRECTORY = "quarantine/unidentified/";
     private static final String PATH = "site-identity";
     private static final String PARTIAL_PATH = PATH + ".partial";
@@ -39,7 +40,7 @@ public final class SiteIdentityFile {
     /** Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0. */
     static SiteIdentity loadIdentity(FileSystem fileSystem) throws IOException {
         if (!fileSystem.exists(PATH)) {
-            if (!listPaths(fileSystem, RAFT_DIRECTORIES).isEmpty()) {
+            if (!listRaftPaths(fileSystem).isEmpty()) {
                 return SiteIdentity.UNRECORDED;
             }
         } else {
@@ -64,22 +65,20 @@ public final class SiteIdentityFile {
      * record is replaced only afterwards, so that a start that is interrupted here is repeated.
      */
     private static void quarantineData(FileSystem fileSystem) throws IOException {
-        List<String> directories = new ArrayList<>(RAFT_DIRECTORIES);
+        List<String> paths = listRaftPaths(fileSystem);
         for (int shardId = 0; shardId < Topology.MAX_SHARD_COUNT; shardId++) {
             for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
-                directories.add(ShardHistory.formatDirectory(shardId, origin));
+                paths.addAll(ShardHistory.listPaths(fileSystem, shardId, origin));
             }
         }
-        for (String path : listPaths(fileSystem, directories)) {
+        for (String path : paths) {
             fileSystem.move(path, QUARANTINE_DIRECTORY + path);
         }
     }
 
-    private static List<String> listPaths(FileSystem fileSystem, List<String> directories) throws IOException {
-        List<String> paths = new ArrayList<>();
-        for (String directory : directories) {
-            fileSystem.listFiles(directory).forEach(fileName -> paths.add(directory + "/" + fileName));
-        }
+    private static List<String> listRaftPaths(FileSystem fileSystem) throws IOException {
+        List<String> paths = new ArrayList<>(WriteAheadLog.listPaths(fileSystem));
+        paths.addAll(new SnapshotStore(fileSystem).listPaths());
         return paths;
     }
 }

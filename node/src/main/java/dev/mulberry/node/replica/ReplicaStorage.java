@@ -38,7 +38,7 @@ public final class ReplicaStorage {
     public static void bootstrap(
             FileSystem fileSystem, int nodeId, SiteIdentity identity, Topology topology, long logBytes)
             throws IOException {
-        if (!fileSystem.listFiles("snapshots").isEmpty()) {
+        if (!new SnapshotStore(fileSystem).listPaths().isEmpty()) {
             throw new IllegalStateException("cannot bootstrap node " + NodeId.formatName(nodeId)
                     + ": its data directory already holds snapshots");
         }

@@ -52,6 +52,14 @@ public final class ShardHistory {
         }
     }
 
+    /** Returns the paths of one origin log's segments, without the other files of its directory. Blocks. */
+    public static List<String> listPaths(FileSystem fileSystem, int shardId, int origin) throws IOException {
+        List<Segment> segments = new SegmentDirectory(fileSystem, shardId, origin).getSegments();
+        return segments.stream()
+                .map(segment -> segment.formatPath(formatDirectory(shardId, origin)))
+                .toList();
+    }
+
     /** Returns the directory of one origin log's files. */
     public static String formatDirectory(int shardId, int origin) {
         return "history/" + SegmentDirectory.formatLogName(shardId, origin);

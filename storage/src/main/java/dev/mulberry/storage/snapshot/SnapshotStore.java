@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class SnapshotStore {
     private static final String CURRENT_SUFFIX = ".snapshot";
     private static final String PARTIAL_SUFFIX = ".partial";
     private static final String INCOMING_SUFFIX = ".incoming";
+    private static final Pattern FILE_NAME = Pattern.compile("[0-9]+\\.(snapshot|partial|incoming)");
 
     /** Produces a snapshot's contents. The stream is buffered. */
     @FunctionalInterface
@@ -109,6 +111,14 @@ public final class SnapshotStore {
             file.sync();
         }
         fileSystem.move(path, getPath(group, CURRENT_SUFFIX));
+    }
+
+    /** Returns the paths of the store's files, without the other files of its directory. */
+    public List<String> listPaths() throws IOException {
+        return fileSystem.listFiles(DIRECTORY).stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .map(name -> DIRECTORY + "/" + name)
+                .toList();
     }
 
     /** Deletes every file of a group that has left this node. */

@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Start-up recovery: replays the longest intact prefix of the live segments and deletes whatever follows it.
@@ -17,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Only one write is ever in flight, so an invalid batch followed by a newer one is damage. An invalid last batch is
  * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
  * possible loss of the log's end, and the damage flag only informs the operator.
+ *
+ * <p>A file belongs to the log only if both its name and its contents say so. Any other file is left as it is.
  */
 final class LogReplay {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogReplay.class);
+
     /** A file and the newest intact header found in it. */
     private record Segment(String path, BatchHeader header) {}
 
@@ -42,8 +48,8 @@ final class LogReplay {
 
     /** Replays the log and adds the files that remain to the pool. */
     Result replayLog() throws IOException {
-        for (String name : fileSystem.listFiles(SegmentFiles.DIRECTORY)) {
-            identifyFile(SegmentFiles.DIRECTORY + "/" + name);
+        for (String path : SegmentFiles.listPaths(fileSystem)) {
+            identifyFile(path);
         }
         if (segments.isEmpty()) {
             return new Result(1, 0, 0, isDamaged);
@@ -72,7 +78,14 @@ final class LogReplay {
         if (header == null) {
             header = findNewestHeader(readFile(path, Integer.MAX_VALUE), 0);
         }
-        if (header == null || segments.putIfAbsent(header.segmentNumber(), new Segment(path, header)) != null) {
+        if (start.length == 0) {
+            // The process ended between the creation of this file and its first write.
+            fileSystem.delete(path);
+        } else if (header == null) {
+            LOGGER.warn("ignoring {}, which holds no batch of the write-ahead log and can be deleted", path);
+        } else if (segments.putIfAbsent(header.segmentNumber(), new Segment(path, header)) != null) {
+            // If it stayed, it could be replayed in place of a later segment that is given the same number.
+            LOGGER.warn("deleting {}, which is a second copy of segment {}", path, header.segmentNumber());
             fileSystem.delete(path);
         }
     }

@@ -6,7 +6,10 @@ import dev.mulberry.storage.StorageFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The pool of open segment files, ordered by the segment that each holds.
@@ -21,6 +24,9 @@ final class SegmentFiles implements Closeable {
 
     private static final int MAX_PREWRITE_BYTES = 1 << 20;
 
+    /** The names that {@link #createFile} gives. It takes the lowest free number, so longer numbers are not its own. */
+    private static final Pattern FILE_NAME = Pattern.compile("(0|[1-9][0-9]{0,4})\\.log");
+
     private record Entry(StorageFile file, long segmentNumber) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -28,6 +34,15 @@ final class SegmentFiles implements Closeable {
 
     SegmentFiles(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
+    }
+
+    /** Returns the files that have a segment file's name, in numerical order. */
+    static List<String> listPaths(FileSystem fileSystem) throws IOException {
+        return fileSystem.listFiles(DIRECTORY).stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .sorted(Comparator.comparingInt(String::length))
+                .map(name -> DIRECTORY + "/" + name)
+                .toList();
     }
 
     /** Adds an existing file that holds a newer segment than those added before. */

@@ -87,6 +87,11 @@ public final class WriteAheadLog implements Closeable {
         return new WriteAheadLog(fileSystem, sizeBytes, handler);
     }
 
+    /** Returns the paths of the log's files, without the other files of its directory. */
+    public static List<String> listPaths(FileSystem fileSystem) throws IOException {
+        return SegmentFiles.listPaths(fileSystem);
+    }
+
     /** Returns whether replay found proof that durable records were lost. A lost end can leave no proof. */
     public boolean wasDamaged() {
         return wasDamaged;

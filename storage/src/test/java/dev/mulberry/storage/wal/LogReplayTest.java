@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -94,6 +95,28 @@ class LogReplayTest {
         assertLogContinues(new LogFixture(disk), disk);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"notes.txt", ".DS_Store", "20270108.log", "99.log"})
+    void leavesAForeignFileUnchanged(String name) throws IOException {
+        assertFileIsIgnored("wal/" + name, "Written by an operator.".repeat(10).getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void doesNotReuseAForeignFileOfZeros() throws IOException {
+        assertFileIsIgnored("wal/ballast", new byte[LogFixture.SEGMENT_BYTES]);
+    }
+
+    @Test
+    void doesNotReplayAnOldCopyOfASegment() throws IOException {
+        LogFixture run = new LogFixture(disk);
+        byte[] oldCopy = disk.getContents(commitAndFindPath(run, 100));
+        run.commitRecords(0, 3);
+        disk.setContents("wal/0 copy.log", oldCopy);
+
+        assertThat(new LogFixture(disk).replayedSerials).isEqualTo(listSerials(0, 4));
+        assertThat(disk.getContents("wal/0 copy.log")).isEqualTo(oldCopy);
+    }
+
     @Test
     void randomCrashesKeepEveryDurableUnreleasedRecord() throws IOException {
         Random random = new Random(1);
@@ -141,6 +164,21 @@ class LogReplayTest {
                     .isEqualTo(listSerials(recovered.nextSerial - serials.size(), recovered.nextSerial));
             assertLogContinues(recovered, damaged);
         }
+    }
+
+    /** Restarts the log beside the file, and writes until every segment file has been reused. */
+    private void assertFileIsIgnored(String path, byte[] contents) throws IOException {
+        new LogFixture(disk).commitRecords(0, 3);
+        disk.setContents(path, contents.clone());
+
+        LogFixture run = new LogFixture(disk);
+        for (int i = 0; i < 400; i++) {
+            run.log.release(0, run.appender.getAppendedPosition());
+            run.commitRecords(0, 1);
+        }
+
+        assertThat(run.replayedSerials).isEqualTo(listSerials(0, 3));
+        assertThat(disk.getContents(path)).isEqualTo(contents);
     }
 
     private String commitAndFindPath(LogFixture run, int length) throws IOException {
