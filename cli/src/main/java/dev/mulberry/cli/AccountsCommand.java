@@ -12,8 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ final class AccountsCommand {
             name = "load",
             description =
                     "Create the accounts of a CSV file, and update their limits. Existing accounts keep their secrets.")
-    static final class LoadCommand extends ChangeCommand {
+    static final class LoadCommand extends FileLoadCommand {
         @Parameters(
                 paramLabel = "FILE",
                 description =
@@ -75,12 +75,11 @@ final class AccountsCommand {
 
         @Override
         CompletableFuture<String> sendChange(Session session) throws IOException {
-            Set<String> existingNames =
-                    listAccounts(session).stream().map(AccountRow::name).collect(Collectors.toSet());
+            Map<String, AccountRow> existingByName = indexAccounts(session);
             List<AccountDefinition> accounts = new ArrayList<>();
             List<AccountDefinition> generated = new ArrayList<>();
-            for (AccountDefinition account : ReferenceFiles.readAccounts(file)) {
-                boolean needsSecret = account.secret().isEmpty() && !existingNames.contains(account.name());
+            for (AccountDefinition account : readFile(existingByName)) {
+                boolean needsSecret = account.secret().isEmpty() && !existingByName.containsKey(account.name());
                 accounts.add(needsSecret ? account.withSecret(Secrets.generateSecret()) : account);
                 if (needsSecret) {
                     generated.add(accounts.getLast());
@@ -97,6 +96,46 @@ final class AccountsCommand {
                         + ". If this command fails, load that file.");
             }
             return new Administration(session).loadAccounts(accounts);
+        }
+
+        @Override
+        Table tabulateChanges(Session session) throws IOException {
+            Map<String, AccountRow> existingByName = indexAccounts(session);
+            Table table = new Table("action", "account", "role", "max_quantity", "max_requests_per_second");
+            for (AccountDefinition account : readFile(existingByName)) {
+                AccountRow existing = existingByName.get(account.name());
+                long maxQuantity = Objects.requireNonNullElse(
+                        account.maxQuantity(), existing == null ? 0L : existing.maxQuantity());
+                long maxRate = Objects.requireNonNullElse(
+                        account.maxRequestsPerSecond(), existing == null ? 0L : existing.maxRequestsPerSecond());
+                if (existing == null
+                        || maxQuantity != existing.maxQuantity()
+                        || maxRate != existing.maxRequestsPerSecond()) {
+                    table.addRow(
+                            existing == null ? "create" : "update",
+                            account.name(),
+                            account.role(),
+                            maxQuantity,
+                            maxRate);
+                }
+            }
+            return table;
+        }
+
+        private List<AccountDefinition> readFile(Map<String, AccountRow> existingByName) throws IOException {
+            List<AccountDefinition> accounts = ReferenceFiles.readAccounts(file, ignoredColumns);
+            for (AccountDefinition account : accounts) {
+                AccountRow existing = existingByName.get(account.name());
+                if (existing != null && existing.role() != account.role()) {
+                    throw new IllegalArgumentException(file + ": account " + account.name() + " has role "
+                            + existing.role() + ", which cannot change to " + account.role());
+                }
+            }
+            return accounts;
+        }
+
+        private static Map<String, AccountRow> indexAccounts(Session session) {
+            return listAccounts(session).stream().collect(Collectors.toMap(AccountRow::name, account -> account));
         }
     }
 
@@ -151,6 +190,9 @@ final class AccountsCommand {
 
         @Override
         CompletableFuture<String> sendChange(Session session) {
+            if (maxQuantity == null && maxRequestsPerSecond == null) {
+                throw new IllegalArgumentException("give --max-quantity, --max-requests-per-second or both");
+            }
             return new Administration(session).limitAccount(name, maxQuantity, maxRequestsPerSecond);
         }
     }

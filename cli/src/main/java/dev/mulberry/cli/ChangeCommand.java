@@ -2,26 +2,49 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangeResult;
+import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.ExitCode;
 
-/** An operator's command that changes reference data, and reports which nodes have yet to apply the change. */
+/** An operator's command that changes reference data, and fails if a site may still trade without the change. */
 abstract class ChangeCommand extends SessionCommand {
     /** Returns a future for one line of JSON per command sent. */
     abstract CompletableFuture<String> sendChange(Session session) throws IOException;
 
     @Override
-    final int runSession(Session session) throws IOException {
+    int runSession(Session session) throws IOException {
+        List<String> pendingNodes = List.of();
         for (String json : sendChange(session).join().lines().toList()) {
             ChangeResult result = ControlJson.decodeValue(json, ChangeResult.class);
             getOutput().println(isJson() ? json : result.summary());
-            if (!result.pendingNodes().isEmpty()) {
-                printNote("Not yet in force on " + String.join(", ", result.pendingNodes())
-                        + "; each applies it once it is reachable.");
-            }
+            pendingNodes = result.pendingNodes();
+        }
+        if (!pendingNodes.isEmpty()) {
+            printNote("Not yet in force on " + String.join(", ", pendingNodes)
+                    + "; each applies it once it is reachable.");
+            requireEverySite(session, pendingNodes);
         }
         return ExitCode.OK;
+    }
+
+    /** Nodes that are too few for a shard's majority fill nothing without the others. Nor does a retired site. */
+    private void requireEverySite(Session session, List<String> pendingNodes) {
+        int majority = getConnection().readCluster().topology().getReplicaCount() / 2 + 1;
+        List<String> pendingSites =
+                SiteLinkReport.parseStatus(session.runOperatorCommand("status").join()).sites().stream()
+                        .filter(site -> !site.retired())
+                        .map(ClusterStatus.SiteRow::site)
+                        .filter(site -> pendingNodes.stream()
+                                        .filter(node -> node.startsWith(site))
+                                        .count()
+                                >= majority)
+                        .toList();
+        if (!pendingSites.isEmpty()) {
+            throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
+                    + " may be trading without it. A halt or a disable can be repeated there with --site");
+        }
     }
 }

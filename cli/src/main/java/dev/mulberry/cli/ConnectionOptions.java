@@ -2,7 +2,6 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
-import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,14 +69,9 @@ final class ConnectionOptions {
             return cluster.readOperatorSecret();
         }
         Path accountsFile = cluster.file().resolveSibling("accounts.csv");
-        List<AccountDefinition> accounts =
-                Files.exists(accountsFile) ? ReferenceFiles.readAccounts(accountsFile) : List.of();
-        return accounts.stream()
-                .filter(definition -> definition.name().equals(account)
-                        && !definition.secret().isEmpty())
-                .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("no secret for account '" + account
-                        + "': give --secret-file, set " + SECRET_VARIABLE + " or list it in " + accountsFile))
-                .secret();
+        Optional<String> listedSecret =
+                Files.exists(accountsFile) ? ReferenceFiles.findSecret(accountsFile, account) : Optional.empty();
+        return listedSecret.orElseThrow(() -> new IllegalArgumentException("no secret for account '" + account
+                + "': give --secret-file, set " + SECRET_VARIABLE + " or list it in " + accountsFile));
     }
 }

@@ -1,22 +1,21 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.cli.export.HistoryExporter;
+import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
 import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
-import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,9 +27,6 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = "Write the stable history to a file. Every site writes the same bytes for the same range.")
 final class ExportCommand extends SessionCommand {
-    /** The earliest time that a digest query can name, because 0 means the frontier. */
-    private static final long FIRST_TIMESTAMP = 1;
-
     @Parameters(paramLabel = "FILE", description = "The file to create. Its name ends in .csv or .jsonl.")
     private Path outputFile = Path.of("");
 
@@ -40,8 +36,20 @@ final class ExportCommand extends SessionCommand {
     @Option(
             names = "--through",
             paramLabel = "TIME",
-            description = "Leave out events after this time, such as 2027-01-08T17:00:00Z.")
-    private Instant throughTime = Instant.MAX;
+            description = "Export every event up to this time, such as 2027-01-08T17:00:00Z, and no later one.")
+    private @Nullable Instant throughTime;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "How long to wait for the events to become stable. Default: ${DEFAULT-VALUE}.")
+    private int waitSeconds = 10;
+
+    @Option(
+            names = "--partial",
+            description =
+                    "Export what is stable and retained now, instead of waiting or failing. A later --after has the rest.")
+    private boolean partial;
 
     @Option(
             names = "--same-range-as",
@@ -51,16 +59,11 @@ final class ExportCommand extends SessionCommand {
 
     @Override
     int runSession(Session session) throws IOException, InterruptedException {
-        if (referenceExport != null && (previousExport != null || !throughTime.equals(Instant.MAX))) {
+        if (referenceExport != null && (previousExport != null || throughTime != null)) {
             throw new IllegalArgumentException("--same-range-as cannot be combined with --after or --through");
         }
         List<ShardRange> ranges = selectRanges(session);
-        if (ranges.stream()
-                .filter(range -> range.throughTimestamp() >= FIRST_TIMESTAMP)
-                .anyMatch(range -> range.after().equals(Cursor.START) && hasArchivedEvents(session, range.shard()))) {
-            printNote(
-                    "Retention has archived the oldest events, so this export starts later and cannot be audited. Use --after to continue a series of exports.");
-        }
+        requireFirstEvents(session, ranges);
         // The names are read after the ranges, so that they include everything that the events mention.
         List<String> symbols = session.listInstruments().join().stream()
                 .map(Instrument::symbol)
@@ -78,38 +81,62 @@ final class ExportCommand extends SessionCommand {
         return ExitCode.OK;
     }
 
-    private List<ShardRange> selectRanges(Session session) throws IOException {
+    private List<ShardRange> selectRanges(Session session) throws IOException, InterruptedException {
         if (referenceExport != null) {
             return readVerifiedRanges(session, referenceExport);
         }
         List<ShardRange> previous = previousExport == null ? List.of() : readVerifiedRanges(session, previousExport);
-        int shardCount = session.getLogon().shardCount();
+        List<HistoryDigest> ends = selectEnds(session);
         List<ShardRange> ranges = new ArrayList<>();
-        for (int shard = 0; shard < shardCount; shard++) {
-            long minTimestamp = previous.isEmpty() ? 0 : previous.get(shard).throughTimestamp();
-            long maxTimestamp = Math.max(minTimestamp, ShardRange.toTimestamp(throughTime));
-            HistoryDigest end = session.getDigest(shard, 0).join();
-            if (end.throughTimestamp() > maxTimestamp) {
-                end = session.getDigest(shard, Math.max(FIRST_TIMESTAMP, maxTimestamp))
-                        .join();
+        for (HistoryDigest end : ends) {
+            Cursor after = previous.isEmpty()
+                    ? Cursor.START
+                    : previous.get(end.shard()).through();
+            if (!end.cursor().covers(after)) {
+                throw new IllegalArgumentException(
+                        previousExport + " already holds events of shard " + end.shard() + " after "
+                                + Instant.EPOCH.plusNanos(end.throughTimestamp()) + ", where this export would end");
             }
-            Cursor after =
-                    previous.isEmpty() ? Cursor.START : previous.get(shard).through();
-            ranges.add(new ShardRange(shard, shardCount, after, end.cursor(), end.throughTimestamp(), end.digest()));
+            ranges.add(new ShardRange(
+                    end.shard(), ends.size(), after, end.cursor(), end.throughTimestamp(), end.digest()));
         }
         return ranges;
     }
 
-    private static boolean hasArchivedEvents(Session session, int shard) {
-        try {
-            session.getDigest(shard, FIRST_TIMESTAMP).join();
-            return false;
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof MulberryException failure && failure.getReason() == Reason.HISTORY_EXPIRED) {
-                return true;
-            }
-            throw e;
+    private List<HistoryDigest> selectEnds(Session session) throws InterruptedException {
+        RangeSelector selector = new RangeSelector(
+                session::getDigest,
+                session::getHistory,
+                session.getLogon().shardCount(),
+                Duration.ofSeconds(waitSeconds));
+        long timestamp = throughTime == null
+                ? Long.MAX_VALUE
+                : Math.max(RangeSelector.FIRST_TIMESTAMP, ShardRange.toTimestamp(throughTime));
+        if (partial) {
+            return selector.findPartialEnds(timestamp);
         }
+        if (throughTime == null) {
+            return selector.waitUntilCommittedEventsAreStable();
+        }
+        if (throughTime.isAfter(Instant.now().plusSeconds(waitSeconds))) {
+            throw new IllegalArgumentException("--through " + throughTime
+                    + " is in the future; export after that time, or give --partial to stop at the frontier");
+        }
+        return selector.waitUntilStableThrough(timestamp);
+    }
+
+    private void requireFirstEvents(Session session, List<ShardRange> ranges) {
+        if (ranges.stream()
+                .filter(range -> range.throughTimestamp() >= RangeSelector.FIRST_TIMESTAMP
+                        && range.after().equals(Cursor.START))
+                .noneMatch(range -> RangeSelector.hasArchivedEvents(session::getDigest, range.shard()))) {
+            return;
+        }
+        if (!partial) {
+            throw new IllegalStateException(
+                    "retention has archived the oldest events. Give --after to continue a series of exports, or --partial to start at the oldest retained event");
+        }
+        printNote("Retention has archived the oldest events, so this export starts later and cannot be audited.");
     }
 
     /** Reads the ranges of an export, and checks that this site has the same history up to their ends. */

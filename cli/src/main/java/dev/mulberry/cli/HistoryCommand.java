@@ -1,6 +1,7 @@
 package dev.mulberry.cli;
 
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
@@ -44,6 +45,9 @@ final class HistoryCommand extends SessionCommand {
             printEvents(page.events());
             query = query.withAfter(page.nextCursor());
         } while (!page.endReached() && !getOutput().checkError());
+        if (page.frontier() > 0 && RangeSelector.hasArchivedEvents(session::getDigest, query.shard())) {
+            printNote("Retention has archived earlier events.");
+        }
         printNote("The history is stable through " + formatTimestamp(page.frontier()) + ".");
         return ExitCode.OK;
     }

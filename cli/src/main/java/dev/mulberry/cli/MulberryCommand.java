@@ -1,12 +1,17 @@
 package dev.mulberry.cli;
 
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code mulberry} command: the list of subcommands and their shared error handling. */
@@ -48,7 +53,10 @@ public final class MulberryCommand {
     private boolean printStackTrace;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // picocli's own writer hides the write errors of System.out.
+        System.exit(createCommandLine()
+                .setOut(new PrintWriter(System.out, /* autoFlush= */ true, System.out.charset()))
+                .execute(arguments));
     }
 
     /** Returns the parser with every subcommand. A subcommand reports an error by throwing with a clear message. */
@@ -56,7 +64,37 @@ public final class MulberryCommand {
         MulberryCommand command = new MulberryCommand();
         return new CommandLine(command)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(MulberryCommand::executeCommand)
                 .setExecutionExceptionHandler((error, commandLine, _) -> command.reportError(error, commandLine));
+    }
+
+    private static int executeCommand(ParseResult root) {
+        for (ParseResult parent = root; parent.hasSubcommand(); parent = parent.subcommand()) {
+            rejectIgnoredArguments(parent);
+        }
+        int exitCode = new CommandLine.RunLast().execute(root);
+        CommandLine commandLine = root.commandSpec().commandLine();
+        if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError()) {
+            commandLine
+                    .getErr()
+                    .println("mulberry: the command ran, but standard output is closed or its disk is full");
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        return exitCode;
+    }
+
+    /** Only the last subcommand runs, so {@code history --site b export} would otherwise export from site a. */
+    private static void rejectIgnoredArguments(ParseResult parent) {
+        String subcommand = parent.subcommand().commandSpec().name();
+        for (ArgSpec argument : parent.matchedArgs()) {
+            if (argument.scopeType() != ScopeType.INHERIT
+                    && !(argument instanceof OptionSpec option && (option.usageHelp() || option.versionHelp()))) {
+                throw new CommandLine.ParameterException(
+                        parent.subcommand().commandSpec().commandLine(),
+                        (argument instanceof OptionSpec option ? option.longestName() : argument.paramLabel())
+                                + " has no effect before '" + subcommand + "'");
+            }
+        }
     }
 
     private int reportError(Throwable error, CommandLine commandLine) {
@@ -64,7 +102,9 @@ public final class MulberryCommand {
         if (cause != null && (error instanceof CompletionException || error instanceof ExecutionException)) {
             return reportError(cause, commandLine);
         }
-        commandLine.getErr().println("mulberry: " + Objects.requireNonNullElse(error.getMessage(), error.toString()));
+        // The message of most file system exceptions is only the path.
+        String message = error instanceof FileSystemException ? error.toString() : error.getMessage();
+        commandLine.getErr().println("mulberry: " + Objects.requireNonNullElse(message, error.toString()));
         if (printStackTrace) {
             error.printStackTrace(commandLine.getErr());
         }

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.csv.CsvFile;
 import dev.mulberry.csv.CsvRow;
+import dev.mulberry.csv.SpreadsheetArtifacts;
 import dev.mulberry.node.control.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -14,10 +15,15 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
@@ -33,26 +39,55 @@ final class ReferenceFiles {
 
     private ReferenceFiles() {}
 
-    static List<String> readSymbols(Path file) throws IOException {
-        List<String> symbols = new ArrayList<>();
-        CsvFile.readRows(file, List.of(SYMBOL), row -> {
+    /**
+     * An instrument is permanent, so a symbol that is probably a mistake is an error unless {@code acceptedSymbols} lists it.
+     *
+     * @param existingSymbols the symbols that the venue has
+     */
+    static List<String> readSymbols(
+            Path file, List<String> ignoredColumns, Set<String> existingSymbols, Set<String> acceptedSymbols)
+            throws IOException {
+        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
+        Set<String> symbols = new LinkedHashSet<>();
+        CsvFile.readRows(file, List.of(SYMBOL), ignoredColumns, row -> {
             String symbol = row.getRequiredText(SYMBOL);
             if (!Instrument.isValidSymbol(symbol)) {
                 throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
             }
+            if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
+                requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol));
+            }
             symbols.add(symbol);
         });
-        return requireRows(file, symbols);
+        return requireRows(file, List.copyOf(symbols));
     }
 
-    static List<AccountDefinition> readAccounts(Path file) throws IOException {
-        Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
-        CsvFile.readRows(file, List.of(ACCOUNT, ROLE), row -> {
-            AccountDefinition account = parseAccount(row);
-            if (accountsByName.put(account.name(), account) != null) {
-                throw new IllegalArgumentException("account " + account.name() + " is listed twice");
+    /** Returns the secret that {@code file} lists for {@code account}, whatever else the file holds. */
+    static Optional<String> findSecret(Path file, String account) throws IOException {
+        List<String> secrets = new ArrayList<>();
+        CsvFile.scanRows(file, List.of(ACCOUNT), row -> {
+            if (row.getText(ACCOUNT).equals(account) && row.hasValue(SECRET)) {
+                secrets.add(row.getText(SECRET));
             }
+            return secrets.isEmpty();
         });
+        return secrets.stream().findFirst();
+    }
+
+    static List<AccountDefinition> readAccounts(Path file, List<String> ignoredColumns) throws IOException {
+        Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
+        CsvFile.readRows(
+                file,
+                List.of(ACCOUNT, ROLE),
+                Stream.concat(Stream.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns.stream())
+                        .toList(),
+                row -> {
+                    AccountDefinition account = parseAccount(row);
+                    if (accountsByName.put(account.name(), account) != null) {
+                        throw new IllegalArgumentException("account " + account.name() + " is listed twice");
+                    }
+                });
         return requireRows(file, List.copyOf(accountsByName.values()));
     }
 
@@ -71,6 +106,16 @@ final class ReferenceFiles {
             }
         }
         return text.toString();
+    }
+
+    private static void requirePlausibleSymbol(String symbol, String firstSpelling) {
+        Optional<String> problem = symbol.equals(firstSpelling)
+                ? SpreadsheetArtifacts.describeArtifact(symbol).map(artifact -> "looks like " + artifact)
+                : Optional.of("differs from '" + firstSpelling + "' only in letter case");
+        if (problem.isPresent()) {
+            throw new IllegalArgumentException("symbol '" + symbol + "' " + problem.get()
+                    + "; correct the file, or name the symbol with --accept-symbol");
+        }
     }
 
     private static AccountDefinition parseAccount(CsvRow row) {

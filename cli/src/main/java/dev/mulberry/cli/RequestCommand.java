@@ -65,10 +65,27 @@ abstract class RequestCommand extends SessionCommand {
             requireNotRejected(handle.getOutcome().join());
         }
         printTable(tabulateReports(handle.getReports(), confirmed));
-        if (!isFinal) {
-            printNote("The request is accepted at this site and becomes final when the other sites answer.");
+        if (isFinal) {
+            requireKnownTarget(handle.getOutcome().join());
+        } else if (request.isCancel()) {
+            printNote("The cancel is accepted at this site and becomes final when the other sites answer.");
+        } else {
+            throw new MulberryException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "request " + request.requestId() + " still waits for the other sites after " + waitSeconds
+                            + " s; repeat the command at this site with --request-id " + request.requestId());
         }
         return ExitCode.OK;
+    }
+
+    /** The venue accepts every cancel, even one with a mistyped target, which leaves the intended posting live. */
+    private void requireKnownTarget(Outcome outcome) {
+        if (outcome.reason() == Reason.UNKNOWN_TARGET || outcome.reason() == Reason.OUTCOME_UNKNOWN) {
+            throw new MulberryException(
+                    outcome.reason(),
+                    "nothing was cancelled: the account has no live posting or order with that id in " + symbol
+                            + "; see `mulberry history`");
+        }
     }
 
     /** A rejection without a report concerns only this copy of the request. An earlier command may have run the same id. */

@@ -56,6 +56,8 @@ abstract class SessionCommand implements Callable<Integer> {
     }
 
     final void printTable(Table table) {
-        (json ? table.formatJsonLines() : table.formatTextLines()).forEach(getOutput()::println);
+        (json ? table.formatJsonLines() : table.formatTextLines())
+                .forEach(line -> getOutput().print(line + "\n"));
+        getOutput().flush();
     }
 }

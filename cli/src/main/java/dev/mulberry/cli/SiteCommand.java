@@ -110,7 +110,19 @@ final class SiteCommand {
     static final class CutoffsCommand extends TargetCommand {
         @Override
         int runSession(Session session) {
-            printTable(readLinks(session).tabulateCutoffs(getTarget()));
+            SiteLinkReport report = readLinks(session);
+            long closedShardCount = report.links().stream()
+                    .filter(link ->
+                            link.site() == getTarget() && !link.cutoffIndexes().isEmpty())
+                    .map(SiteLinkStatus::shardId)
+                    .distinct()
+                    .count();
+            printTable(report.tabulateCutoffs(getTarget()));
+            if (closedShardCount < report.shardCount()) {
+                throw new IllegalStateException("only " + closedShardCount + " of " + report.shardCount()
+                        + " shards report a cut-off of site " + NodeId.formatSiteName(getTarget())
+                        + ". It is not retired, or `mulberry status` shows what is missing");
+            }
             return ExitCode.OK;
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -123,7 +125,8 @@ class VenueSessionTest {
         assertFails(load, "--secrets-output");
         runSuccessfully(load + " --secrets-output " + generatedFile);
         Path firstFile = writeFile(
-                "first", ReferenceFiles.readAccounts(generatedFile).getFirst().secret());
+                "first",
+                ReferenceFiles.readAccounts(generatedFile, List.of()).getFirst().secret());
         runSuccessfully(order + firstFile);
 
         runSuccessfully("accounts rotate insurer --secret-output " + rotatedFile);
@@ -151,6 +154,77 @@ class VenueSessionTest {
         assertFails(
                 "instruments load " + writeFile("long.csv", "symbol\nVALID\nA-SYMBOL-THAT-IS-TOO-LONG\n"), "line 3");
         assertThat(runSuccessfully("instruments list")).contains("EMPTY").doesNotContain("VALID");
+    }
+
+    @Test
+    void anUnknownColumnOrASpreadsheetArtifactLoadsNothing() throws IOException {
+        assertFails(
+                "accounts load "
+                        + writeFile(
+                                "columns.csv",
+                                "account,role,secret,Max Qty,Rate Limit,Disabled\nhedge,trader," + SECRET + ",5,5,yes"),
+                "unknown column 'max_qty', 'rate_limit', 'disabled'");
+        for (String cell : List.of("Total", "#N/A", "9.12828E+11", "traded")) {
+            assertFails(
+                    "instruments load " + writeFile("cells.csv", "symbol\nUNLOADED\n" + cell),
+                    "line 3: symbol '" + cell + "'");
+        }
+        assertThat(runSuccessfully("accounts list")).doesNotContain("hedge");
+        assertThat(runSuccessfully("instruments list")).doesNotContain("UNLOADED");
+
+        assertThat(runSuccessfully("instruments load --accept-symbol TOTAL --ignore-column Issuer "
+                        + writeFile("total.csv", "symbol,issuer\nTOTAL,x")))
+                .contains("created 1");
+    }
+
+    @Test
+    void aDryRunListsTheChangesAndMakesNone() throws IOException {
+        assertThat(runSuccessfully("accounts load --dry-run "
+                        + writeFile(
+                                "dry.csv", "account,role,max_quantity\nbank,dealer,\nfund,trader,7\nplanned,trader,")))
+                .hasLineCount(3)
+                .containsSubsequence("update", "fund", "7", "create", "planned");
+        assertThat(runSuccessfully("instruments load --dry-run " + writeFile("dry.csv", "symbol\nEMPTY\nPLANNED")))
+                .hasLineCount(2)
+                .contains("create  PLANNED");
+        assertFails("accounts load --dry-run " + writeFile("dry.csv", "account,role\nbank,trader"), "cannot change");
+
+        assertThat(runSuccessfully("accounts list") + runSuccessfully("instruments list"))
+                .doesNotContainIgnoringCase("planned");
+    }
+
+    @Test
+    void aCommandThatDoesNotDoWhatWasAskedFails() {
+        assertFails("cancel EMPTY 12345" + asDealer, "nothing was cancelled");
+        assertFails("accounts limit fund", "--max-quantity");
+        assertFails("history --site b digest", "--site has no effect before 'digest'");
+        assertFails("history EMPTY export unused.csv", "INSTRUMENT has no effect before 'export'");
+        assertFails("history export unused.csv --through 2999-01-01T00:00:00Z", "is in the future");
+        assertFails("site cutoffs b", "It is not retired");
+    }
+
+    @Test
+    void aFailedWriteToStandardOutputFailsTheCommand() {
+        PrintWriter closedOutput = new PrintWriter(new StringWriter());
+        closedOutput.close();
+
+        assertThat(MulberryCommand.createCommandLine()
+                        .setOut(closedOutput)
+                        .setErr(new PrintWriter(new StringWriter()))
+                        .execute("instruments", "list", "--config=" + cluster.getConfigurationFile()))
+                .isOne();
+    }
+
+    @Test
+    void anExportThroughThePresentEndsEveryIdleShardAtThatTime() throws IOException {
+        Instant now = Instant.now();
+        Path file = directory.resolve("through.csv");
+
+        runSuccessfully("history export " + file + " --through " + now);
+
+        assertThat(ShardRange.readRanges(file))
+                .extracting(ShardRange::throughTimestamp)
+                .containsOnly(ShardRange.toTimestamp(now));
     }
 
     @Test

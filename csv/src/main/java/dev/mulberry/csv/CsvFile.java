@@ -14,12 +14,13 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Streams the data rows of a CSV file.
  *
  * <p>The header is the first row that names every required column, and it determines the field separator. Rows above
- * it, empty rows, code fences, rules, repeated headers, unknown columns, column order, letter case and a byte order mark make no difference.
+ * it, empty rows, code fences, rules, repeated headers, column order, letter case and a byte order mark make no difference.
  */
 public final class CsvFile {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
@@ -36,23 +37,40 @@ public final class CsvFile {
     private CsvFile() {}
 
     /**
-     * Passes each data row of {@code file} to {@code handler}.
+     * Passes each data row of {@code file} to {@code handler}. Column names are in lower snake case. Any other column is an
+     * error, because a misspelt optional column would otherwise read as absent.
      *
-     * @param requiredColumns column names in lower snake case
      * @throws IllegalArgumentException if the file is malformed or {@code handler} throws this exception; the message
      *     starts with the file name and line number
      */
-    public static void readRows(Path file, List<String> requiredColumns, Consumer<CsvRow> handler) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new IllegalArgumentException(file + " does not exist or is not a regular file");
-        }
-        try {
-            Header header = findHeader(file, requiredColumns);
-            try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
-                for (CsvRecord record : reader) {
-                    if (record.getStartingLineNumber() > header.lineNumber()) {
-                        handleRecord(file, header, record, handler);
-                    }
+    public static void readRows(
+            Path file, List<String> requiredColumns, List<String> optionalColumns, Consumer<CsvRow> handler)
+            throws IOException {
+        Header header = findHeader(file, requiredColumns);
+        requireKnownColumns(
+                file,
+                header,
+                Stream.concat(requiredColumns.stream(), optionalColumns.stream().map(CsvFile::normalizeColumn))
+                        .toList());
+        readRecords(file, header, row -> {
+            row.requireNamedValues();
+            handler.accept(row);
+            return true;
+        });
+    }
+
+    /** Like {@link #readRows} for a file that a program wrote: it ignores other columns, and stops when {@code handler} returns false. */
+    public static void scanRows(Path file, List<String> requiredColumns, Predicate<CsvRow> handler) throws IOException {
+        readRecords(file, findHeader(file, requiredColumns), handler);
+    }
+
+    private static void readRecords(Path file, Header header, Predicate<CsvRow> handler) throws IOException {
+        try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
+            for (CsvRecord record : reader) {
+                if (record.getStartingLineNumber() > header.lineNumber()
+                        && !isFormatting(record, header)
+                        && !handleRecord(file, header, record, handler)) {
+                    return;
                 }
             }
         } catch (CsvParseException e) {
@@ -60,16 +78,12 @@ public final class CsvFile {
         }
     }
 
-    private static void handleRecord(Path file, Header header, CsvRecord record, Consumer<CsvRow> handler) {
-        if (isFormatting(record, header)) {
-            return;
-        }
+    private static boolean handleRecord(Path file, Header header, CsvRecord record, Predicate<CsvRow> handler) {
         try {
-            handler.accept(new CsvRow(header, record.getFields()));
+            return handler.test(new CsvRow(header, record.getStartingLineNumber(), record.getFields()));
         } catch (IllegalArgumentException e) {
-            // The message quotes a field, whose control characters must not reach a terminal.
-            String message = String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", "<control character>");
-            throw new IllegalArgumentException(file + " line " + record.getStartingLineNumber() + ": " + message, e);
+            throw new IllegalArgumentException(
+                    formatError(file, record.getStartingLineNumber(), String.valueOf(e.getMessage())), e);
         }
     }
 
@@ -84,6 +98,9 @@ public final class CsvFile {
     }
 
     private static Header findHeader(Path file, List<String> requiredColumns) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new IllegalArgumentException(file + " does not exist or is not a regular file");
+        }
         List<String> fewestMissing = requiredColumns;
         for (char separator : SEPARATORS) {
             try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
@@ -110,6 +127,24 @@ public final class CsvFile {
         }
         throw new IllegalArgumentException(file + " has no header row with the columns "
                 + String.join(",", requiredColumns) + "; missing: " + String.join(",", fewestMissing));
+    }
+
+    private static void requireKnownColumns(Path file, Header header, List<String> knownColumns) {
+        List<String> unknownColumns = header.columns().stream()
+                .filter(column -> !column.isEmpty() && !knownColumns.contains(column))
+                .toList();
+        if (!unknownColumns.isEmpty()) {
+            throw new IllegalArgumentException(formatError(
+                    file,
+                    header.lineNumber(),
+                    "unknown column '" + String.join("', '", unknownColumns) + "'; the columns are "
+                            + String.join(", ", knownColumns)));
+        }
+    }
+
+    /** Prefixes {@code message} with its location. It may quote a field, whose control characters must not reach a terminal. */
+    public static String formatError(Path file, long lineNumber, String message) {
+        return file + " line " + lineNumber + ": " + message.replaceAll("\\p{Cc}", "<control character>");
     }
 
     private static void requireDistinctColumns(Path file, List<String> columns) {

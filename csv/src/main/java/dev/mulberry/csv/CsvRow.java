@@ -14,9 +14,10 @@ public final class CsvRow {
     private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9]\\d{0,2},\\d{3}");
 
     private final CsvFile.Header header;
+    private final long lineNumber;
     private final List<String> fields;
 
-    CsvRow(CsvFile.Header header, List<String> fields) {
+    CsvRow(CsvFile.Header header, long lineNumber, List<String> fields) {
         for (int index = header.columns().size(); index < fields.size(); index++) {
             if (!fields.get(index).isBlank()) {
                 throw new IllegalArgumentException("the row has " + fields.size() + " fields but the header has "
@@ -24,7 +25,12 @@ public final class CsvRow {
             }
         }
         this.header = header;
+        this.lineNumber = lineNumber;
         this.fields = fields;
+    }
+
+    public long getLineNumber() {
+        return lineNumber;
     }
 
     /** Returns the value without surrounding white space, or the empty string if the row or file lacks the column. */
@@ -90,6 +96,15 @@ public final class CsvRow {
             }
         }
         throw new IllegalArgumentException(column + " '" + text + "' is not one of " + choices);
+    }
+
+    void requireNamedValues() {
+        for (int index = 0; index < Math.min(fields.size(), header.columns().size()); index++) {
+            if (header.columns().get(index).isEmpty()
+                    && !stripField(fields.get(index)).isEmpty()) {
+                throw new IllegalArgumentException("field " + (index + 1) + " has a value, but its column has no name");
+            }
+        }
     }
 
     static String stripField(String field) {

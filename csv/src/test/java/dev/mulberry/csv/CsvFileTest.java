@@ -52,6 +52,8 @@ class CsvFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             lot_size,cost        | 1,2        | missing: price
+            lot_size,price,Max Qty | 1,2,3    | line 1: unknown column 'max_qty'; the columns are lot_size, price, note
+            lot_size,price,      | 1,2,3      | line 2: field 3 has a value, but its column has no name
             lot_size,price,price | 1,2,3      | more than one column named price
             lot_size,price       | 1.000,2    | line 2: lot_size '1.000' is not a 64-bit integer
             lot_size,price       | 1,"99,875" | line 2: price '99,875' is ambiguous
@@ -71,6 +73,7 @@ class CsvFileTest {
         CsvFile.readRows(
                 Files.write(directory.resolve("input.csv"), content),
                 List.of("lot_size", "price"),
+                List.of("note"),
                 row -> rows.add(row.getLong("lot_size") + " at " + row.getDecimal("price")));
         return rows;
     }

@@ -143,10 +143,11 @@ class TradingDayRehearsal {
         runCommand("history", "export", export.toString());
         runCommand("audit", export.toString());
         Map<String, Long> fills = new HashMap<>();
-        CsvFile.readRows(export, List.of("event_id", "type"), row -> {
+        CsvFile.scanRows(export, List.of("event_id", "type"), row -> {
             if (row.getText("type").equals("FILL")) {
                 fills.put(row.getText("event_id"), row.getLong("quantity"));
             }
+            return true;
         });
         return fills;
     }

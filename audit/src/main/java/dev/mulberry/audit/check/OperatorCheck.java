@@ -36,6 +36,16 @@ final class OperatorCheck {
                         findings.verifyRule(Rule.EXPORT_PASSES_AUDIT, command.hasSucceeded(), command::toString));
         findings.verifyRule(
                 Rule.EXPORTS_ARE_IDENTICAL, export.mismatchedFiles().isEmpty(), export.mismatchedFiles()::toString);
+        for (ExportRecord.Boundary boundary : export.boundaries()) {
+            long expectedCount = export.rowsByShard().values().stream()
+                    .flatMap(List::stream)
+                    .filter(row -> row.timestamp() <= boundary.throughTimestamp())
+                    .count();
+            findings.verifyRule(
+                    Rule.EXPORT_IS_COMPLETE,
+                    boundary.rowCount() == expectedCount,
+                    () -> boundary + ", expected " + expectedCount + " rows");
+        }
     }
 
     void checkPlacementStep(PlacementStep step) {

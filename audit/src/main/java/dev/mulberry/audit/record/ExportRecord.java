@@ -10,7 +10,13 @@ import java.util.Map;
  * @param mismatchedFiles the files of which another site wrote a different copy
  */
 public record ExportRecord(
-        Map<Integer, List<Row>> rowsByShard, List<CommandResult> commands, List<String> mismatchedFiles) {
+        Map<Integer, List<Row>> rowsByShard,
+        List<CommandResult> commands,
+        List<String> mismatchedFiles,
+        List<Boundary> boundaries) {
+    /** An export with {@code --through} succeeded, and the series had {@code rowCount} rows after it. */
+    public record Boundary(long throughTimestamp, long rowCount) {}
+
     /** The columns that are compared with the history. A column that is empty is 0. */
     public record Row(
             String eventId,

@@ -4,7 +4,9 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import dev.mulberry.audit.record.CommandResult;
 import dev.mulberry.audit.record.ExportRecord;
+import dev.mulberry.audit.record.ExportRecord.Boundary;
 import dev.mulberry.audit.record.ExportRecord.Row;
+import dev.mulberry.audit.record.Observation;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -27,9 +29,13 @@ import java.util.stream.Stream;
 public final class ExportRecorder {
     private static final Duration EXPORT_INTERVAL = Duration.ofSeconds(5);
 
+    private static final int FAULT_WAIT_SECONDS = 2;
+    private static final int FINAL_WAIT_SECONDS = 30;
+
     private final ClusterConfiguration cluster;
     private final Path directory;
     private final List<Path> files = new ArrayList<>();
+    private final Map<Path, Long> throughTimestampsByFile = new HashMap<>();
     private final FutureTask<?> exportTask;
 
     /** Starts to export every few seconds, for {@code duration}. */
@@ -48,7 +54,9 @@ public final class ExportRecorder {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
             Thread.sleep(EXPORT_INTERVAL);
-            var _ = continueSeries(attempt % Protocol.MAX_SITE_COUNT);
+            var _ = attempt % 2 == 0
+                    ? continueSeries(attempt % Protocol.MAX_SITE_COUNT)
+                    : continueThroughPresent(attempt % Protocol.MAX_SITE_COUNT, FAULT_WAIT_SECONDS);
         }
     }
 
@@ -56,9 +64,12 @@ public final class ExportRecorder {
     public ExportRecord finishSeries(List<Integer> liveSites)
             throws IOException, InterruptedException, ExecutionException {
         exportTask.get();
-        List<CommandResult> commands = new ArrayList<>(List.of(continueSeries(liveSites.getFirst())));
+        List<CommandResult> commands = new ArrayList<>(List.of(
+                continueThroughPresent(liveSites.getFirst(), FINAL_WAIT_SECONDS),
+                addExport(liveSites.getFirst(), List.of())));
         List<String> mismatchedFiles = new ArrayList<>();
         Map<Integer, List<Row>> rowsByShard = new HashMap<>();
+        List<Boundary> boundaries = new ArrayList<>();
         for (Path file : files) {
             Path copy = directory.resolve("copy-" + file.getFileName());
             commands.add(exportHistory(copy, liveSites.getLast(), List.of("--same-range-as=" + file)));
@@ -66,18 +77,43 @@ public final class ExportRecorder {
                 mismatchedFiles.add(file.toString());
             }
             readRows(file, rowsByShard);
+            Long throughTimestamp = throughTimestampsByFile.get(file);
+            if (throughTimestamp != null) {
+                boundaries.add(new Boundary(
+                        throughTimestamp,
+                        rowsByShard.values().stream().mapToLong(List::size).sum()));
+            }
         }
         commands.add(CommandRunner.runCommand(
                 Stream.concat(Stream.of("audit"), files.stream().map(Path::toString))
                         .toList()));
-        return new ExportRecord(rowsByShard, commands, mismatchedFiles);
+        return new ExportRecord(rowsByShard, commands, mismatchedFiles, boundaries);
     }
 
-    /** Adds an export from {@code site} to the series, if it succeeds. */
-    public synchronized CommandResult continueSeries(int site) throws IOException, InterruptedException {
-        Path file = directory.resolve("export-" + files.size() + ".csv");
+    /** Adds an export of what is stable at {@code site} to the series, if it succeeds. */
+    public CommandResult continueSeries(int site) throws IOException, InterruptedException {
+        return addExport(site, List.of("--partial"));
+    }
+
+    private synchronized CommandResult continueThroughPresent(int site, int waitSeconds)
+            throws IOException, InterruptedException {
+        long timestamp = Observation.readWallNanos();
         CommandResult result =
-                exportHistory(file, site, files.isEmpty() ? List.of() : List.of("--after=" + files.getLast()));
+                addExport(site, List.of("--through=" + Instant.EPOCH.plusNanos(timestamp), "--wait=" + waitSeconds));
+        if (result.hasSucceeded()) {
+            throughTimestampsByFile.put(files.getLast(), timestamp);
+        }
+        return result;
+    }
+
+    private synchronized CommandResult addExport(int site, List<String> endOptions)
+            throws IOException, InterruptedException {
+        Path file = directory.resolve("export-" + files.size() + ".csv");
+        List<String> options = new ArrayList<>(endOptions);
+        if (!files.isEmpty()) {
+            options.add("--after=" + files.getLast());
+        }
+        CommandResult result = exportHistory(file, site, options);
         if (result.hasSucceeded()) {
             files.add(file);
         }

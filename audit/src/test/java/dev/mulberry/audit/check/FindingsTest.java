@@ -290,11 +290,17 @@ class FindingsTest {
                     fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
                 };
             case EXPORT_MATCHES_HISTORY -> () -> builder.exportCorruption = rows -> rows.subList(0, rows.size() - 1);
+            case EXPORT_IS_COMPLETE ->
+                () -> builder.export = new ExportRecord(
+                        Map.of(0, List.of(new ExportRecord.Row("a0-0-1", 5, "FILL", 1, 1, 1, 1))),
+                        List.of(),
+                        List.of(),
+                        List.of(new ExportRecord.Boundary(5, 0)));
             case EXPORTS_ARE_IDENTICAL ->
-                () -> builder.export = new ExportRecord(Map.of(), List.of(), List.of("a.csv"));
+                () -> builder.export = new ExportRecord(Map.of(), List.of(), List.of("a.csv"), List.of());
             case EXPORT_PASSES_AUDIT ->
-                () -> builder.export =
-                        new ExportRecord(Map.of(), List.of(new CommandResult(List.of("audit"), 1, "")), List.of());
+                () -> builder.export = new ExportRecord(
+                        Map.of(), List.of(new CommandResult(List.of("audit"), 1, "")), List.of(), List.of());
             case PLACEMENT_REACHES_GOAL ->
                 () -> builder.placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, RecordBuilder.SUCCESS, 1);
             case OLD_HISTORY_IS_ARCHIVED -> builder.archiveReads::clear;

@@ -59,7 +59,7 @@ final class RecordBuilder {
     long shareOfSiteA;
     long postedPrice = PRICE;
     UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
-    ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of());
+    ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of(), List.of());
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
     private final long[] lastPositions = new long[Protocol.MAX_SITE_COUNT];

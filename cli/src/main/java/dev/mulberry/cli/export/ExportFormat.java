@@ -1,20 +1,20 @@
 package dev.mulberry.cli.export;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
+import dev.mulberry.csv.CsvFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.agrona.collections.MutableLong;
 
 /** The two encodings of an export. Both hold the same rows, each a map from column name to a number or a text. */
 public enum ExportFormat {
@@ -30,12 +30,11 @@ public enum ExportFormat {
         }
 
         @Override
-        Stream<ExportRow> parseRows(Path file) throws IOException {
-            return CsvReader.builder().detectBomHeader(true).ofNamedCsvRecord(file).stream()
-                    .map(row -> new ExportRow(
-                            file,
-                            row.getStartingLineNumber(),
-                            name -> row.findField(name).orElse("")));
+        void readRows(Path file, Predicate<ExportRow> handler) throws IOException {
+            CsvFile.scanRows(
+                    file,
+                    List.of("shard", "event_id", "type", "format_version"),
+                    row -> handler.test(new ExportRow(file, row.getLineNumber(), row::getText)));
         }
     },
 
@@ -51,15 +50,15 @@ public enum ExportFormat {
         }
 
         @Override
-        @SuppressWarnings("StreamResourceLeak") // The caller closes the stream.
-        Stream<ExportRow> parseRows(Path file) throws IOException {
-            MutableLong lineNumber = new MutableLong();
-            return Files.lines(file).mapMulti((line, rows) -> {
-                lineNumber.increment();
-                if (!line.isBlank()) {
-                    rows.accept(parseJsonRow(file, lineNumber.get(), line));
+        void readRows(Path file, Predicate<ExportRow> handler) throws IOException {
+            try (LineNumberReader reader =
+                    new LineNumberReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
+                for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                    if (!line.isBlank() && !handleJsonRow(file, reader.getLineNumber(), line, handler)) {
+                        return;
+                    }
                 }
-            });
+            }
         }
     };
 
@@ -69,7 +68,8 @@ public enum ExportFormat {
 
     abstract RowWriter createWriter();
 
-    abstract Stream<ExportRow> parseRows(Path file) throws IOException;
+    /** Passes rows to {@code handler} until it returns false, and adds the location to its {@link IllegalArgumentException}. */
+    abstract void readRows(Path file, Predicate<ExportRow> handler) throws IOException;
 
     public static ExportFormat ofFile(Path file) {
         String name = file.toString().toLowerCase(Locale.ROOT);
@@ -79,28 +79,28 @@ public enum ExportFormat {
         return name.endsWith(".csv") ? CSV : JSONL;
     }
 
-    /** Passes the rows of {@code file} to {@code handler} until it returns false. */
-    static void readRows(Path file, Predicate<ExportRow> handler) throws IOException {
+    /** Calls {@link #readRows} of the file's format. */
+    static void readFile(Path file, Predicate<ExportRow> handler) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException(file + " does not exist or is not a file");
         }
-        try (Stream<ExportRow> rows = ofFile(file).parseRows(file)) {
-            rows.takeWhile(handler).forEach(_ -> {});
-        } catch (CsvParseException | UncheckedIOException e) {
-            throw new IllegalArgumentException(file + " is truncated or is not an export: " + e.getMessage(), e);
+        if (Files.size(file) == 0) {
+            throw new IllegalArgumentException(file + " is not an export: it is empty");
         }
+        ofFile(file).readRows(file, handler);
     }
 
-    private static Map<String, Object> parseObject(String json) throws JsonProcessingException {
-        return Objects.requireNonNullElse(JSON.readValue(json, new TypeReference<Map<String, Object>>() {}), Map.of());
-    }
-
-    private static ExportRow parseJsonRow(Path file, long lineNumber, String line) {
+    private static boolean handleJsonRow(Path file, long lineNumber, String line, Predicate<ExportRow> handler) {
         try {
-            Map<String, Object> values = parseObject(line);
-            return new ExportRow(file, lineNumber, name -> Objects.toString(values.get(name), ""));
-        } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(file + ":" + lineNumber + ": the line is not a JSON object", e);
+            Map<String, Object> values = Objects.requireNonNullElse(
+                    JSON.readValue(line.getBytes(UTF_8), new TypeReference<Map<String, Object>>() {}), Map.of());
+            return handler.test(new ExportRow(file, lineNumber, name -> Objects.toString(values.get(name), "")));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    CsvFile.formatError(file, lineNumber, "the line is not a JSON object in UTF-8"), e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    CsvFile.formatError(file, lineNumber, String.valueOf(e.getMessage())), e);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.mulberry.cli.export;
 
+import dev.mulberry.csv.CsvFile;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.util.function.Function;
@@ -24,12 +25,14 @@ record ExportRow(Path file, long lineNumber, UnaryOperator<String> valueByColumn
             return parser.apply(getText(column));
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new IllegalArgumentException(
-                    formatMessage(column + " must be " + expectation + ", not '" + getText(column) + "'"), e);
+                    column + " must be " + expectation + ", not '" + getText(column)
+                            + "'; use the export as it was written, because a spreadsheet rounds ids and reformats times",
+                    e);
         }
     }
 
     /** Prefixes {@code message} with this row's location. */
     String formatMessage(String message) {
-        return file + ":" + lineNumber + ": " + message.replaceAll("\\p{Cntrl}", "?");
+        return CsvFile.formatError(file, lineNumber, message);
     }
 }

@@ -43,7 +43,7 @@ public final class HistoryAudit {
                         + "; name every earlier export once, oldest first");
             }
         }
-        ExportFormat.readRows(file, row -> {
+        ExportFormat.readFile(file, row -> {
             if (!row.getText("type").equals(ShardRange.ROW_TYPE)) {
                 checkEvent(
                         row,

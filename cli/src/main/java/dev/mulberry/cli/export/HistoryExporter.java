@@ -109,6 +109,10 @@ public final class HistoryExporter {
                 List<HistoryPage.Event> events = page.events().stream()
                         .filter(event -> event.timestamp() <= range.throughTimestamp())
                         .toList();
+                if (page.endReached() && page.frontier() < range.throughTimestamp()) {
+                    throw new IllegalStateException("the node that serves shard " + range.shard()
+                            + " is behind the end of the range; try again");
+                }
                 boolean complete =
                         page.endReached() || events.size() < page.events().size();
                 nextPage = complete ? null : history.apply(query.withAfter(page.nextCursor()));

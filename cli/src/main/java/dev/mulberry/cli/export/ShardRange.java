@@ -30,7 +30,7 @@ public record ShardRange(int shard, int shardCount, Cursor after, Cursor through
     /** Returns the ranges of an export, indexed by shard. */
     public static List<ShardRange> readRanges(Path file) throws IOException {
         List<ShardRange> ranges = new ArrayList<>();
-        ExportFormat.readRows(file, row -> row.getText("type").equals(ROW_TYPE) && ranges.add(parseRow(row)));
+        ExportFormat.readFile(file, row -> row.getText("type").equals(ROW_TYPE) && ranges.add(parseRow(row)));
         if (ranges.isEmpty()
                 || IntStream.range(0, ranges.size())
                         .anyMatch(shard -> ranges.get(shard).shard() != shard

@@ -136,6 +136,17 @@ class HistoryAuditTest {
     }
 
     @Test
+    void readsAnExportThatWasSavedWithSemicolonsOrAByteOrderMark() throws Exception {
+        addFill(0, 26);
+        Path file = exportAll();
+        String text = Files.readString(file);
+
+        Files.writeString(file, "\uFEFF" + (extension.equals("csv") ? text.replace(',', ';') : text));
+
+        assertOnlyViolation(file, "is oversold: posted 90, filled 91");
+    }
+
+    @Test
     void refusesAFileThatIsNotAnExport() throws Exception {
         Path file = Files.writeString(directory.resolve("empty." + extension), "");
         assertThatThrownBy(() -> auditFiles(file)).hasMessageContaining("is not an export");

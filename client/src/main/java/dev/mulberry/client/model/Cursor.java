@@ -14,4 +14,9 @@ public record Cursor(long a, long b, long c) {
             default -> throw new IllegalArgumentException("site must be 0 to 2: " + site);
         };
     }
+
+    /** Returns whether no position of {@code other} is ahead of this cursor. */
+    public boolean covers(Cursor other) {
+        return a >= other.a && b >= other.b && c >= other.c;
+    }
 }

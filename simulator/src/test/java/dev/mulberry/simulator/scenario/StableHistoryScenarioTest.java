@@ -1,6 +1,7 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.session.Queries;
@@ -54,6 +55,38 @@ class StableHistoryScenarioTest extends Scenario {
         awaitLeader("c").kill();
 
         assertThat(readDigest("c", 0).throughTimestamp()).isEqualTo(frontier);
+    }
+
+    @Test
+    void queryBeyondTheFrontierOfAnIdleShardAdvancesIt() {
+        runForMillis(2_000);
+        long timestamp = readDigest("a", 0).throughTimestamp() + 100_000_000;
+        runForMillis(200);
+
+        assertThatThrownBy(() -> readDigest("b", timestamp)).hasMessageContaining("NOT_CAUGHT_UP");
+        runForMillis(300);
+
+        assertThat(readDigest("b", timestamp).digest())
+                .isEqualTo(readDigest("c", timestamp).digest());
+        assertThat(listEvents("b", EventType.FRONTIER_MARKER)).hasSize(1);
+    }
+
+    @Test
+    void queryAdvancesNoFrontierPastASilentSiteOrIntoTheFuture() {
+        runForMillis(2_000);
+        long timestamp = readDigest("a", 0).throughTimestamp() + 100_000_000;
+        assertThatThrownBy(() -> readDigest("b", Long.MAX_VALUE)).hasMessageContaining("NOT_CAUGHT_UP");
+        destroySite("c");
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            runForMillis(600);
+            assertThatThrownBy(() -> readDigest("a", timestamp)).hasMessageContaining("NOT_CAUGHT_UP");
+        }
+
+        assertThat(listEvents("b", EventType.FRONTIER_MARKER)).isEmpty();
+        runCommand("a", "site.retire", "c");
+        runForMillis(3_000);
+        assertThat(readDigest("a", timestamp).throughTimestamp()).isEqualTo(timestamp);
     }
 
     private HistoryDigest readDigest(String site, long throughTimestamp) {

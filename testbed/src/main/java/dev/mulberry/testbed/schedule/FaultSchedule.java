@@ -33,7 +33,7 @@ public record FaultSchedule(List<TimedFault> faults) {
     /** Reads {@code faults.csv} and checks that {@code cluster} has each target. */
     public static FaultSchedule read(Path file, LocalClusterOptions cluster) throws IOException {
         List<TimedFault> faults = new ArrayList<>();
-        CsvFile.readRows(file, List.of("time_ms", "fault", "target"), row -> {
+        CsvFile.readRows(file, List.of("time_ms", "fault", "target"), List.of("value"), row -> {
             long timeMillis = row.getLong("time_ms");
             if (timeMillis < -MAX_TIME_MILLIS || timeMillis > MAX_TIME_MILLIS) {
                 throw new IllegalArgumentException(

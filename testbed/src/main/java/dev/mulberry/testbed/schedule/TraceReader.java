@@ -2,6 +2,7 @@ package dev.mulberry.testbed.schedule;
 
 import dev.mulberry.csv.CsvFile;
 import dev.mulberry.csv.CsvRow;
+import dev.mulberry.csv.SpreadsheetArtifacts;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
@@ -64,7 +65,7 @@ public final class TraceReader {
     /** Reads {@code file}. With a {@code siteCount} of 1, the requests of all sites go to site a. */
     public static Schedule readTrace(Path file, int siteCount) throws IOException {
         TraceReader reader = new TraceReader(siteCount);
-        CsvFile.readRows(file, COLUMNS, reader::appendRow);
+        CsvFile.readRows(file, COLUMNS, List.of(), reader::appendRow);
         if (reader.requests.getCount() == 0) {
             throw new IllegalArgumentException(file + " has no requests");
         }
@@ -118,6 +119,9 @@ public final class TraceReader {
                 throw new IllegalArgumentException("instrument '" + symbol + "' must be 1 to "
                         + Protocol.MAX_SYMBOL_LENGTH + " printable ASCII characters");
             }
+            SpreadsheetArtifacts.describeArtifact(symbol).ifPresent(artifact -> {
+                throw new IllegalArgumentException("instrument '" + symbol + "' looks like " + artifact);
+            });
             if (!upperCaseSymbols.add(symbol.toUpperCase(Locale.ROOT))) {
                 throw new IllegalArgumentException(
                         "instrument '" + symbol + "' differs from an earlier one only in letter case");
