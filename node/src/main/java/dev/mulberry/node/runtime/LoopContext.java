@@ -27,6 +27,14 @@ public interface LoopContext {
 
     RandomGenerator getRandom();
 
+    /** Adds a sample to the histogram of {@code stage}. */
+    default void recordDuration(Stage stage, long durationNanos) {}
+
+    /** Returns the recent fraction of time, from 0 to 1, for which the busiest loop of this node had work. */
+    default double getNodeBusyShare() {
+        return 0;
+    }
+
     /** Makes the runtime call {@link Loop#poll} soon. */
     void wake();
 }

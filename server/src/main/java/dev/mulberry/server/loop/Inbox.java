@@ -1,7 +1,9 @@
 package dev.mulberry.server.loop;
 
+import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Transport;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.MessageHandler;
@@ -19,7 +21,8 @@ final class Inbox {
     private static final int CAPACITY_BYTES =
             BitUtil.findNextPositivePowerOfTwo(8 * (HEADER_BYTES + Transport.MAX_MESSAGE_BYTES));
 
-    private static final int MAX_BATCH_MESSAGES = 1024;
+    private static final int MESSAGES_PER_TIME_CHECK = 8;
+    private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The consumer's side. */
     @FunctionalInterface
@@ -53,8 +56,13 @@ final class Inbox {
         return true;
     }
 
-    void deliverBatch() {
-        ring.read(handler, MAX_BATCH_MESSAGES);
+    /** Delivers messages until none is left, or for a bounded time. */
+    void deliverBatch(TimeSource timeSource) {
+        long deadlineNanos = timeSource.getMonotonicNanos() + MAX_BATCH_NANOS;
+        int messageCount;
+        do {
+            messageCount = ring.read(handler, MESSAGES_PER_TIME_CHECK);
+        } while (messageCount == MESSAGES_PER_TIME_CHECK && timeSource.getMonotonicNanos() < deadlineNanos);
     }
 
     boolean isEmpty() {

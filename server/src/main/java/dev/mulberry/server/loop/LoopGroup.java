@@ -86,6 +86,15 @@ public final class LoopGroup {
         }
     }
 
+    double getMaxBusyShare() {
+        double maxBusyShare = 0;
+        for (int index = 0; index < threads.size(); index++) {
+            maxBusyShare =
+                    Math.max(maxBusyShare, threads.get(index).getTimings().getBusyShare());
+        }
+        return maxBusyShare;
+    }
+
     int getThreadIndex(int address) {
         return getFirstIndex(Address.getRole(address)) + loopCounts.getLoopNumber(address);
     }

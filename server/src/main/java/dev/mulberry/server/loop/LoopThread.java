@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.storage.BackgroundExecutor;
@@ -23,8 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.SingleWriterRecorder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
  * Batches therefore grow with load, with no timer. On a CPU of its own, a busy loop polls instead of waiting.
  *
- * <p>Only {@link #wake}, {@link #execute} and {@link #takeIterationMicros} may be called from other threads.
+ * <p>Only {@link #wake}, {@link #execute} and {@link #getTimings} may be called from other threads.
  */
 public final class LoopThread implements LoopContext, Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoopThread.class);
@@ -62,7 +61,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final BackgroundQueue applyQueue;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
-    private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
+    private final LoopTimings timings = new LoopTimings();
     private @Nullable Loop loop;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
 
@@ -156,9 +155,18 @@ public final class LoopThread implements LoopContext, Transport {
         this.remoteTransport = remoteTransport;
     }
 
-    /** Returns the busy time of the iterations since the previous call. */
-    public Histogram takeIterationMicros() {
-        return iterationMicros.getIntervalHistogram();
+    public LoopTimings getTimings() {
+        return timings;
+    }
+
+    @Override
+    public void recordDuration(Stage stage, long durationNanos) {
+        timings.recordStage(stage, durationNanos);
+    }
+
+    @Override
+    public double getNodeBusyShare() {
+        return group.getMaxBusyShare();
     }
 
     @Override
@@ -313,16 +321,17 @@ public final class LoopThread implements LoopContext, Transport {
         if (!beginInput()) {
             return NO_WAIT;
         }
-        inbox.deliverBatch();
+        inbox.deliverBatch(timeSource);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
+        timings.recordStage(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
 
         long nowNanos = timeSource.getMonotonicNanos();
         lastBusyNanos = nowNanos - busySinceNanos;
-        iterationMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(lastBusyNanos));
+        timings.recordIteration(busySinceNanos, nowNanos);
         busySinceNanos = 0;
         if (lastBusyNanos < batchIntervalNanos) {
             LockSupport.parkNanos(batchIntervalNanos - lastBusyNanos);

@@ -10,7 +10,22 @@ import org.HdrHistogram.HistogramIterationValue;
 /** Accumulates a thread's durations into a Prometheus histogram at each scrape, so that the thread never waits. */
 final class DurationMetric {
     private static final double[] UPPER_BOUND_SECONDS = {
-        0.000_05, 0.000_1, 0.000_25, 0.000_5, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 1, Double.POSITIVE_INFINITY
+        0.000_025,
+        0.000_05,
+        0.000_1,
+        0.000_25,
+        0.000_5,
+        0.000_75,
+        0.001,
+        0.001_5,
+        0.002,
+        0.003,
+        0.005,
+        0.01,
+        0.025,
+        0.1,
+        1,
+        Double.POSITIVE_INFINITY
     };
 
     private final Labels labels;

@@ -4,7 +4,9 @@ import dev.mulberry.clock.ClockStatus;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.server.NodeServer;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -18,7 +20,9 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 
 /** Reads a node's counters and published status at each scrape. No loop does any work for it. */
@@ -29,6 +33,7 @@ public final class NodeMetrics implements MultiCollector {
     private final Node node;
     private final Path dataDirectory;
     private final List<DurationMetric> loopIterations;
+    private final List<DurationMetric> stages;
     private final List<DurationMetric> logCommits;
 
     public NodeMetrics(NodeServer server, Path dataDirectory) {
@@ -37,7 +42,19 @@ public final class NodeMetrics implements MultiCollector {
         this.dataDirectory = dataDirectory;
         loopIterations = server.getLoops().getThreads().stream()
                 .map(thread -> new DurationMetric(
-                        Labels.of("loop", Address.formatAddress(thread.getAddress())), thread::takeIterationMicros))
+                        Labels.of("loop", Address.formatAddress(thread.getAddress())),
+                        thread.getTimings()::takeIterationMicros))
+                .toList();
+        stages = server.getLoops().getThreads().stream()
+                .filter(thread -> Address.getRole(thread.getAddress()) == LoopRole.SHARD)
+                .flatMap(thread -> Arrays.stream(Stage.values())
+                        .map(stage -> new DurationMetric(
+                                Labels.of(
+                                        "loop",
+                                        Address.formatAddress(thread.getAddress()),
+                                        "stage",
+                                        stage.name().toLowerCase(Locale.ROOT)),
+                                () -> thread.getTimings().takeStageMicros(stage))))
                 .toList();
         logCommits = List.of(new DurationMetric(Labels.EMPTY, server.getLogWriter()::takeCommitMicros));
     }
@@ -47,6 +64,7 @@ public final class NodeMetrics implements MultiCollector {
         List<MetricSnapshot> metrics = new ArrayList<>(collectNodeGauges());
         metrics.addAll(collectReplicaGauges());
         metrics.add(createHistogram("loop_iteration_seconds", "Busy time of one iteration", loopIterations));
+        metrics.add(createHistogram("stage_seconds", "Duration of one stage of the order path", stages));
         metrics.add(createHistogram("log_commit_seconds", "Time to write and sync one batch", logCommits));
         node.getContext().getCounters().getValues().forEach((name, value) -> metrics.add(createCounter(name, value)));
         return new MetricSnapshots(metrics);

@@ -32,7 +32,12 @@ interface BenchmarkTarget {
         return Set.of();
     }
 
-    default @Nullable ClusterUsage measureUsage(RunClock clock, long endMillis) throws InterruptedException {
+    default NodeHistograms scrapeHistograms() {
+        return new NodeHistograms();
+    }
+
+    default @Nullable ClusterUsage measureUsage(NodeHistograms initialHistograms, RunClock clock, long endMillis)
+            throws InterruptedException {
         return null;
     }
 

@@ -1,11 +1,12 @@
 package dev.mulberry.testbed.bench;
 
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.testbed.load.LoadProgress;
+import dev.mulberry.testbed.load.ProgressDisplay;
 import dev.mulberry.testbed.record.Observations;
 import dev.mulberry.testbed.record.Observations.AppliedFault;
 import dev.mulberry.testbed.record.Observations.ClusterUsage;
 import dev.mulberry.testbed.record.Observations.GeneratorUsage;
+import dev.mulberry.testbed.record.Observations.HostUsage;
 import dev.mulberry.testbed.record.Observations.QuotaSample;
 import dev.mulberry.testbed.schedule.FaultSchedule.Isolation;
 import dev.mulberry.testbed.venue.Operator;
@@ -24,12 +25,19 @@ import java.util.function.Consumer;
 /** Runs everything that accompanies the load, each on its own thread: faults, probes, meters and the progress display. */
 final class LoadObserver {
     private final BenchmarkTarget target;
+    private final NodeHistograms initialHistograms;
     private final RunClock clock;
     private final QuotaProbe quotaProbe;
     private final boolean hasQuotaTransfers;
     private final long endMillis;
 
-    LoadObserver(BenchmarkTarget target, Operator operator, RunClock clock, long durationNanos) {
+    LoadObserver(
+            BenchmarkTarget target,
+            Operator operator,
+            NodeHistograms initialHistograms,
+            RunClock clock,
+            long durationNanos) {
+        this.initialHistograms = initialHistograms;
         this.target = target;
         this.clock = clock;
         quotaProbe = new QuotaProbe(operator, clock);
@@ -39,7 +47,7 @@ final class LoadObserver {
 
     /** Returns once the load's duration has passed and the last fault has been applied. */
     Observations observeLoad(
-            List<Instrument> instruments, int hotInstrument, LoadProgress progress, Consumer<String> console)
+            List<Instrument> instruments, int hotInstrument, ProgressDisplay display, Consumer<String> console)
             throws InterruptedException {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
@@ -48,20 +56,22 @@ final class LoadObserver {
                     ? quotaProbe.sampleHotQuota(instruments.get(hotInstrument), endMillis)
                     : List.of());
             Future<Optional<Double>> reclaimedRatio = executor.submit(() -> measureReclaimedRatio(instruments));
-            Future<Optional<ClusterUsage>> clusterUsage =
-                    executor.submit(() -> Optional.ofNullable(target.measureUsage(clock, endMillis)));
+            Future<Optional<ClusterUsage>> clusterUsage = executor.submit(
+                    () -> Optional.ofNullable(target.measureUsage(initialHistograms, clock, endMillis)));
             Future<GeneratorUsage> generatorUsage =
                     executor.submit(() -> UsageMeter.measureGenerator(clock, endMillis));
+            Future<Optional<HostUsage>> hostUsage = executor.submit(() -> HostMeter.measureHost(clock, endMillis));
             for (long second = 1; second <= Math.ceilDiv(endMillis, 1_000); second++) {
                 clock.sleepUntilMillis(Math.min(endMillis, second * 1_000));
-                console.accept(String.format(Locale.ROOT, "%4d s %s", second, progress.describeInterval()));
+                console.accept(String.format(Locale.ROOT, "%4d s %s", second, display.describeInterval()));
             }
             return new Observations(
                     faults.get(),
                     hotQuota.get(),
                     reclaimedRatio.get().orElse(null),
                     clusterUsage.get().orElse(null),
-                    generatorUsage.get());
+                    generatorUsage.get(),
+                    hostUsage.get().orElse(null));
         } catch (ExecutionException e) {
             throw new CompletionException(e);
         } finally {

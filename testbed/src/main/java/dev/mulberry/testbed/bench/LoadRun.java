@@ -7,6 +7,7 @@ import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.testbed.load.LoadGenerator;
 import dev.mulberry.testbed.load.LoadProgress;
+import dev.mulberry.testbed.load.ProgressDisplay;
 import dev.mulberry.testbed.record.GeneratorRecord;
 import dev.mulberry.testbed.record.Observations;
 import dev.mulberry.testbed.record.ResponseLog;
@@ -95,15 +96,16 @@ final class LoadRun {
         try (generator) {
             sendSetUp(generator, mapping);
             ElectionCounter electionCounter = new ElectionCounter(operator);
+            NodeHistograms initialHistograms = target.scrapeHistograms();
             List<Integer> allCpus = CpuAffinity.getCurrentCpus();
             leaveCpusOfNodes(generator);
             if (options.forcePolling()) {
                 generator.enablePolling();
             }
             clock = createClock();
-            generator.startLoad(clock);
-            observations = new LoadObserver(target, operator, clock, schedule.durationNanos())
-                    .observeLoad(mapping.getInstruments(), hotInstrument, generator.getProgress(), console);
+            ProgressDisplay display = generator.startLoad(clock);
+            observations = new LoadObserver(target, operator, initialHistograms, clock, schedule.durationNanos())
+                    .observeLoad(mapping.getInstruments(), hotInstrument, display, console);
             drainRequests(generator);
             CpuAffinity.restrictAllThreads(allCpus);
             Elections elections = convergence.getAvailableSites().stream()

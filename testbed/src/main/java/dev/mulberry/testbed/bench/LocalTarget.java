@@ -70,8 +70,14 @@ record LocalTarget(LocalCluster cluster, LocalClusterOptions options, FaultSched
     }
 
     @Override
-    public ClusterUsage measureUsage(RunClock clock, long endMillis) throws InterruptedException {
-        return UsageMeter.measureCluster(cluster, clock, endMillis);
+    public NodeHistograms scrapeHistograms() {
+        return NodeHistograms.scrapeNodes(cluster.getConfiguration());
+    }
+
+    @Override
+    public ClusterUsage measureUsage(NodeHistograms initialHistograms, RunClock clock, long endMillis)
+            throws InterruptedException {
+        return UsageMeter.measureCluster(cluster, initialHistograms, clock, endMillis);
     }
 
     @Override

@@ -30,7 +30,8 @@ final class UsageMeter {
 
     private UsageMeter() {}
 
-    static ClusterUsage measureCluster(LocalCluster cluster, RunClock clock, long endMillis)
+    static ClusterUsage measureCluster(
+            LocalCluster cluster, NodeHistograms initialHistograms, RunClock clock, long endMillis)
             throws InterruptedException {
         clock.sleepUntilMillis(0);
         long initialWanBytes = cluster.getWanByteCount();
@@ -41,14 +42,19 @@ final class UsageMeter {
             clock.sleepUntilMillis(Math.min(endMillis, timeMillis + SAMPLE_INTERVAL_MILLIS));
             sampleProcesses(cluster, latest);
         }
+        long wanBytes = cluster.getWanByteCount() - initialWanBytes;
+        NodeHistograms histograms =
+                NodeHistograms.scrapeNodes(cluster.getConfiguration()).subtract(initialHistograms);
         return new ClusterUsage(
                 sumUsage(latest, ProcessUsage::cpuNanos) - sumUsage(initial, ProcessUsage::cpuNanos),
                 sumUsage(latest, ProcessUsage::diskBytes) - sumUsage(initial, ProcessUsage::diskBytes),
-                cluster.getWanByteCount() - initialWanBytes,
+                wanBytes,
                 latest.values().stream()
                         .mapToLong(ProcessUsage::residentBytes)
                         .max()
-                        .orElse(0));
+                        .orElse(0),
+                histograms.summarizeDurations(),
+                histograms.computeBusyShares(endMillis / 1e3));
     }
 
     static GeneratorUsage measureGenerator(RunClock clock, long endMillis) throws InterruptedException {

@@ -59,6 +59,7 @@ public final class Checker {
                                 logs.get(log), rowsByLogAndShard.get(log).get(shard));
                     }
                     fillConsumer.accept(checker.getTraderFills());
+                    CancelDelayCheck.checkCancels(context, requestsByShard.get(shard));
                     return checker.checkTotals();
                 })
                 .sum();

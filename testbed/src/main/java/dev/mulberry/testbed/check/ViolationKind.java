@@ -28,6 +28,8 @@ public enum ViolationKind {
     DIVERGED_HISTORY,
     /** A site refused a valid cancel. */
     REFUSED_CANCEL,
+    /** A site whose nodes were all running took over 5 s to answer a cancel. */
+    LATE_CANCEL,
     /** An event's timestamp is further ahead than any legal clock can be. */
     FUTURE_TIMESTAMP,
     /** A node exited, a session ended or a site stayed unavailable, although no fault explains it. */

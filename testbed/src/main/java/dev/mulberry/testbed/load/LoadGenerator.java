@@ -159,9 +159,10 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     /** Starts sending the timed requests, and returns at once. */
-    public void startLoad(RunClock clock) {
-        progress.startIntervals();
+    public ProgressDisplay startLoad(RunClock clock) {
+        ProgressDisplay display = progress.startDisplay();
         loops.forEach(loop -> loop.startLoad(clock));
+        return display;
     }
 
     /** Returns the number of timed requests that are yet to be sent, or that await a first answer at {@code sites}. */

@@ -3,41 +3,27 @@ package dev.mulberry.testbed.load;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
-import dev.mulberry.server.os.Posix;
 import dev.mulberry.testbed.record.RequestIndex;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.record.Schedule;
 import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
 
 /**
- * Live counts that drive the progress display and decide when a phase is over. The report and the checker use none of
+ * Counts that decide when a phase is over. The report and the checker use none of
  * them. Each reader first counts what the event loops have logged since the last one, so the loops spend no time on it.
  */
 public final class LoadProgress {
     private static final byte SENT = 1;
     private static final byte ANSWERED = 2;
     private static final byte ENDED = 3;
-
-    /** The histogram is shared between the loops, so only a sample of the latencies goes into it. */
-    private static final int LATENCY_SAMPLE_INTERVAL = 8;
-
-    /** Few and of low priority, because they share CPUs with the nodes' log writers. */
-    private static final Executor COUNTING_THREADS = Executors.newFixedThreadPool(
-            2, body -> Thread.ofPlatform().daemon().name("progress").unstarted(Posix.withBackgroundPriority(body)));
 
     private record SiteCounts(LongAdder withoutAnswer, LongAdder withoutOutcome, LongAdder fillReports) {
         SiteCounts() {
@@ -52,31 +38,13 @@ public final class LoadProgress {
     private final List<SiteCounts> sites =
             Stream.generate(SiteCounts::new).limit(Protocol.MAX_SITE_COUNT).toList();
     private final LongAdder responseCount = new LongAdder();
-    private final LongAdder intervalSentCount = new LongAdder();
-    private final LongAdder intervalFillCount = new LongAdder();
-    private final LongAdder intervalRejectedCount = new LongAdder();
-    private final Recorder intervalLatencyMicros = new Recorder(2);
+
     private volatile List<Cursor> historyEnds = List.of();
 
     LoadProgress(Schedule schedule) {
         requests = schedule.requests();
         requestIndex = new RequestIndex(schedule);
         states = new byte[requests.getCount()];
-    }
-
-    /** Describes the traffic since the previous call, or since the open. */
-    public String describeInterval() {
-        long waitingCount = countWithoutAnswer(_ -> true);
-        Histogram latencies = intervalLatencyMicros.getIntervalHistogram();
-        return String.format(
-                Locale.ROOT,
-                "%,9d requests %,9d fills %,7d rejected %,7d waiting   answer p50 %6.2f ms  p99 %7.2f ms",
-                intervalSentCount.sumThenReset(),
-                intervalFillCount.sumThenReset(),
-                intervalRejectedCount.sumThenReset(),
-                waitingCount,
-                latencies.getValueAtPercentile(50) / 1e3,
-                latencies.getValueAtPercentile(99) / 1e3);
     }
 
     public long countWithoutOutcome(IntPredicate includedSites) {
@@ -126,15 +94,11 @@ public final class LoadProgress {
     }
 
     synchronized void countNewEntries() {
-        logs.stream()
-                .map(log -> CompletableFuture.runAsync(() -> log.replayNewEntries(this), COUNTING_THREADS))
-                .toList()
-                .forEach(CompletableFuture::join);
+        logs.parallelStream().forEach(log -> log.replayNewEntries(this));
     }
 
-    void startIntervals() {
-        countNewEntries();
-        List.of(intervalSentCount, intervalFillCount, intervalRejectedCount).forEach(LongAdder::reset);
+    ProgressDisplay startDisplay() {
+        return new ProgressDisplay(requests, requestIndex, logs);
     }
 
     void countSentRequest(int index, long lagNanos) {
@@ -143,7 +107,6 @@ public final class LoadProgress {
         states[index] = SENT;
         site.withoutAnswer().increment();
         site.withoutOutcome().increment();
-        intervalSentCount.increment();
     }
 
     void countResponse(Response response) {
@@ -166,9 +129,6 @@ public final class LoadProgress {
                     || response.position <= historyEnds.get(response.shard).getPosition(response.origin)) {
                 sites.get(response.site).fillReports().increment();
             }
-            intervalFillCount.add(response.maker ? 0 : 1);
-        } else if (response.type == ReportType.REJECTED) {
-            intervalRejectedCount.increment();
         }
         countFirstAnswer(index, response);
         if (response.isOutcome()) {
@@ -184,10 +144,6 @@ public final class LoadProgress {
         if (states[index] == SENT) {
             states[index] = ANSWERED;
             sites.get(response.site).withoutAnswer().decrement();
-            long intendedNanos = requests.getTimeNanos(index);
-            if (index % LATENCY_SAMPLE_INTERVAL == 0 && intendedNanos >= 0) {
-                intervalLatencyMicros.recordValue((response.receivedNanos - intendedNanos) / 1_000);
-            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.mulberry.testbed.load;
 
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -13,6 +14,10 @@ final class LoopLog {
     // The published counts lie in the middle of an array, so that those of two loops share no cache line.
     private static final int SENT_COUNT = 32;
     private static final int RESPONSE_COUNT = 33;
+    private static final int FILL_COUNT = 34;
+    private static final int REJECTED_COUNT = 35;
+
+    record Counts(int sentCount, int responseCount, int fillCount, int rejectedCount) {}
 
     private final AtomicIntegerArray published = new AtomicIntegerArray(2 * RESPONSE_COUNT);
     private final IntArrayList requestIndexes = new IntArrayList();
@@ -20,6 +25,18 @@ final class LoopLog {
     private final ResponseLog responses = new ResponseLog();
     private int replayedSendCount;
     private int replayedResponseCount;
+
+    static boolean isTraderFill(Response response) {
+        return response.kind == Response.Kind.REPORT && response.type == ReportType.FILL && !response.maker;
+    }
+
+    Counts getCounts() {
+        return new Counts(
+                published.get(SENT_COUNT),
+                published.get(RESPONSE_COUNT),
+                published.get(FILL_COUNT),
+                published.get(REJECTED_COUNT));
+    }
 
     void addRequest(int requestIndex) {
         requestIndexes.addInt(requestIndex);
@@ -51,6 +68,11 @@ final class LoopLog {
     void recordResponse(Response response) {
         responses.appendResponse(response);
         published.setRelease(RESPONSE_COUNT, responses.getCount());
+        if (isTraderFill(response)) {
+            published.setRelease(FILL_COUNT, published.getPlain(FILL_COUNT) + 1);
+        } else if (response.kind != Response.Kind.CONFIRMATION && response.type == ReportType.REJECTED) {
+            published.setRelease(REJECTED_COUNT, published.getPlain(REJECTED_COUNT) + 1);
+        }
     }
 
     /** Passes the entries since the last call to {@code progress}, each request before its responses. */

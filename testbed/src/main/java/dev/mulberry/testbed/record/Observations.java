@@ -1,6 +1,7 @@
 package dev.mulberry.testbed.record;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reclaimedRatio null unless the fault schedule cut off a site that held quota
  * @param clusterUsage null for a cluster that the generator did not start
+ * @param hostUsage null on a system without {@code /proc}
  */
 public record Observations(
         List<AppliedFault> faults,
         List<QuotaSample> hotQuota,
         @Nullable Double reclaimedRatio,
         @Nullable ClusterUsage clusterUsage,
-        GeneratorUsage generatorUsage) {
+        GeneratorUsage generatorUsage,
+        @Nullable HostUsage hostUsage) {
 
     /** A fault and the time since the open at which it took effect. */
     public record AppliedFault(long timeMs, String fault, String target, long value) {}
@@ -22,8 +25,33 @@ public record Observations(
     /** One site's quota of the hot instrument, summed over postings. */
     public record QuotaSample(long timeMs, String site, long share, long reserve) {}
 
-    /** Resources that all nodes together used during the load. */
-    public record ClusterUsage(long cpuNanos, long diskBytes, long wanBytes, long maxNodeResidentBytes) {}
+    /**
+     * Resources that all nodes together used during the load.
+     *
+     * @param durations by stage of the order path, and for the iterations of each kind of loop
+     * @param busySharesByLoop the fraction of the load's duration that each loop spent in iterations
+     */
+    public record ClusterUsage(
+            long cpuNanos,
+            long diskBytes,
+            long wanBytes,
+            long maxNodeResidentBytes,
+            Map<String, DurationSummary> durations,
+            Map<String, Double> busySharesByLoop) {}
+
+    /** A histogram of the nodes. The percentiles are the upper bounds of its buckets. */
+    public record DurationSummary(long count, double meanMs, double p50Ms, double p99Ms, double p999Ms) {}
+
+    /** The mean number of threads of one kind that were running, and that were runnable but waiting for a CPU. */
+    public record ThreadUsage(double cores, double waitingCores) {}
+
+    /**
+     * What the generator's host did during the load.
+     *
+     * @param stealCores the mean number of virtual CPUs that the hypervisor withheld
+     * @param threads by kind of thread, for the generator and any local nodes
+     */
+    public record HostUsage(double stealCores, long tcpSegmentCount, Map<String, ThreadUsage> threads) {}
 
     /**
      * Resources that the generator's process, which includes any link emulator, used during the load.

@@ -5,19 +5,23 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.testbed.check.Checker;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.record.Observations;
 import dev.mulberry.testbed.record.Observations.ClusterUsage;
 import dev.mulberry.testbed.record.Observations.GeneratorUsage;
+import dev.mulberry.testbed.record.Observations.HostUsage;
 import dev.mulberry.testbed.record.RunDescription;
 import dev.mulberry.testbed.record.RunRecord;
 import dev.mulberry.testbed.record.Verification;
 import dev.mulberry.testbed.report.MarketTotals.Total;
 import dev.mulberry.testbed.report.StallFinder.Stall;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,7 @@ final class ReportBuilder {
         putHeadlineFigures();
         putMarketDetails();
         putResourceUsage();
+        putHostUsage();
         putRunDescription();
         latencies.writeBreakdowns(report);
         report.set("hot_quota", JSON.valueToTree(observations.hotQuota()));
@@ -92,6 +97,13 @@ final class ReportBuilder {
                                 ? totals.divideByTotal(1e3 * verification.hotTransferCount(), Total.HOT_ORDERS)
                                 : null)
                 .put("max_stall_ms", stall.durationNanos() / 1e6)
+                .put(
+                        "overloaded_count",
+                        Arrays.stream(Action.values())
+                                .mapToLong(
+                                        action -> totals.getReasonCounts(action).getOrDefault(Reason.OVERLOADED, 0L))
+                                .sum())
+                .put("cancel_max_ms", latencies.getWorstMillis(Measure.CANCEL, 100))
                 .put("reclaimed_ratio", observations.reclaimedRatio());
         Verification.Elections elections = verification.elections();
         report.put("election_count", elections == null ? null : elections.totalCount())
@@ -143,6 +155,21 @@ final class ReportBuilder {
                 .put(
                         "generator_gc_ms",
                         generators.stream().mapToLong(GeneratorUsage::gcMillis).sum());
+    }
+
+    private void putHostUsage() {
+        HostUsage host = observations.hostUsage();
+        ClusterUsage cluster = observations.clusterUsage();
+        double durationNanos = (double) record.schedule().durationNanos();
+        report.put("host_steal_cores", host == null ? null : host.stealCores())
+                .put("node_cores", cluster == null ? null : cluster.cpuNanos() / durationNanos)
+                .put("generator_cores", observations.generatorUsage().cpuNanos() / durationNanos)
+                .put(
+                        "tcp_segments_per_request",
+                        host == null ? null : totals.divideByTotal((double) host.tcpSegmentCount(), Total.REQUESTS));
+        report.set("threads", JSON.valueToTree(host == null ? Map.of() : host.threads()));
+        report.set("stages", JSON.valueToTree(cluster == null ? Map.of() : cluster.durations()));
+        report.set("loop_busy_shares", JSON.valueToTree(cluster == null ? Map.of() : cluster.busySharesByLoop()));
     }
 
     private @Nullable Double getUsagePerRequest(ToDoubleFunction<ClusterUsage> amount) {

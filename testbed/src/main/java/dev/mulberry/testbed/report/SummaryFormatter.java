@@ -8,6 +8,9 @@ import java.util.stream.Collectors;
 final class SummaryFormatter {
     private static final String NOT_MEASURED = "n/a";
 
+    private static final double TARGET_FILL_P99_MILLIS = 5;
+    private static final double MAX_VALID_STEAL_CORES = 0.5;
+
     private final JsonNode report;
     private final StringBuilder text = new StringBuilder();
 
@@ -32,6 +35,7 @@ final class SummaryFormatter {
                                 formatMillis("fill_p50_ms"),
                                 formatMillis("fill_p99_ms"),
                                 formatMillis("fill_p999_ms")));
+        appendLine("Target of 5 ms", describeTarget());
         appendLine(
                 "Other p99",
                 "first response %s, confirmation %s, generator lag %s"
@@ -62,6 +66,13 @@ final class SummaryFormatter {
                                 formatNumber("disk_bytes_per_request", "%,.0f B", 1),
                                 formatNumber("wan_bytes_per_request", "%,.0f B", 1)));
         appendLine(
+                "Cores",
+                "nodes %s, generator %s, withheld by the host %s"
+                        .formatted(
+                                formatNumber("node_cores", "%.1f", 1),
+                                formatNumber("generator_cores", "%.1f", 1),
+                                formatNumber("host_steal_cores", "%.2f", 1)));
+        appendLine(
                 "History digests",
                 report.required("history_digests").properties().stream()
                         .map(site -> site.getKey() + " " + site.getValue().asText())
@@ -76,6 +87,16 @@ final class SummaryFormatter {
                                 ? "PASSED: every promise held"
                                 : "FAILED: a promise was broken")
                 .toString();
+    }
+
+    private String describeTarget() {
+        if (report.required("fill_p99_ms").isNull()) {
+            return NOT_MEASURED;
+        }
+        String verdict = report.required("fill_p99_ms").asDouble() < TARGET_FILL_P99_MILLIS ? "met" : "missed";
+        return report.required("host_steal_cores").asDouble() > MAX_VALID_STEAL_CORES
+                ? verdict + ", in an invalid run: the host withheld over " + MAX_VALID_STEAL_CORES + " cores"
+                : verdict + " at the fill p99";
     }
 
     private void appendLine(String label, String value) {

@@ -12,6 +12,7 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.market.Terms;
+import dev.mulberry.testbed.record.Observations.AppliedFault;
 import dev.mulberry.testbed.record.RecordBuilder;
 import dev.mulberry.testbed.record.RecordBuilder.FillViews;
 import dev.mulberry.testbed.record.RunRecord;
@@ -244,6 +245,20 @@ class CheckerTest {
     void detectsRefusedCancel() {
         venue.rejectRequest(sendCancel(), Reason.OVERLOADED);
         assertViolations(ViolationKind.REFUSED_CANCEL);
+    }
+
+    @Test
+    void detectsLateCancelUnlessANodeOfItsSiteWasStopped() {
+        Request cancel = sendCancel();
+        venue.advanceMillis(5_100);
+        venue.addReport(cancel, ReportType.CANCEL_PENDING).otherRequestId = posting.requestId();
+        venue.faults.add(new AppliedFault(0, "partition", "a", 0));
+        venue.faults.add(new AppliedFault(0, "clock-offset", "a1", 2_000));
+        venue.faults.add(new AppliedFault(0, "kill", "b1", 0));
+        assertViolations(ViolationKind.LATE_CANCEL);
+
+        venue.faults.add(new AppliedFault(0, "pause", "a2", 0));
+        assertViolations();
     }
 
     @Test

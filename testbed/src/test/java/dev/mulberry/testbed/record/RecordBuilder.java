@@ -13,6 +13,7 @@ import dev.mulberry.testbed.record.Verification.SiteDigest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -38,6 +39,7 @@ public final class RecordBuilder {
     public final List<Response> responses = new ArrayList<>();
     public final Set<Integer> lostSites = new HashSet<>();
     public final List<String> clusterFailures = new ArrayList<>();
+    public final List<Observations.AppliedFault> faults = new ArrayList<>();
     public long hostClockStepMillis;
     public final List<SiteDigest> digests =
             new ArrayList<>(List.of(new SiteDigest(0, SITE_A, 7, true), new SiteDigest(0, SITE_B, 7, true)));
@@ -136,11 +138,12 @@ public final class RecordBuilder {
                 .forEach(log::appendResponse);
         Verification verification = new Verification(nowNanos + 1, lostSites, digests, clusterFailures, 0, 0, 0, null);
         Observations observations = new Observations(
-                List.of(),
+                faults,
                 List.of(),
                 null,
-                new ClusterUsage(0, 0, 0, 0),
-                new GeneratorUsage(0, 0, hostClockStepMillis));
+                new ClusterUsage(0, 0, 0, 0, Map.of(), Map.of()),
+                new GeneratorUsage(0, 0, hostClockStepMillis),
+                null);
         return new RunRecord(
                 new RunDescription("scripted", 3, 1, generatorCount, 0, 0, List.of(0)),
                 new Schedule(ACCOUNTS, List.of(symbol), table, nowNanos + 1),
