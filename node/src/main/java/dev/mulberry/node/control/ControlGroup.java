@@ -3,7 +3,6 @@ package dev.mulberry.node.control;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicatedStateMachine;
-import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.Topology;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -110,10 +109,5 @@ final class ControlGroup implements ReplicatedStateMachine {
     public void onLeadershipChanged(boolean leader) {
         unappliedChangeIds.clear();
         leadershipChangeCount++;
-    }
-
-    @Override
-    public long poll(long nowNanos) {
-        return Loop.NO_DEADLINE;
     }
 }

@@ -1,7 +1,6 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.Transport;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +18,8 @@ final class ApplyScheduler {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BUDGET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MIN_BUDGET_BYTES = 1024;
-    private static final int MAX_BUDGET_BYTES = 64 * 1024;
+    private static final int LARGE_BUDGET_BYTES = 32 * 1024;
+    private static final int MAX_BUDGET_BYTES = 256 * 1024;
     /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */
     private static final double BACKLOG_UNIT_BYTES = 1 << 20;
 
@@ -34,21 +34,22 @@ final class ApplyScheduler {
     }
 
     private final List<? extends Backlog> replicas;
-    private final Transport transport;
+
     private final IntConsumer replicaPoller;
     private final BitSet awaitedIndexes = new BitSet();
     private final BitSet dueIndexes = new BitSet();
 
     private int budgetBytes = MIN_BUDGET_BYTES;
+    private int awaitedBytes;
     private long nextBudgetNanos;
     private int lastDueIndex;
     private long roundStartNanos;
     private int roundIndex;
 
     /** @param replicaPoller polls the replica of an index, which then sends the results of its entries */
-    ApplyScheduler(List<? extends Backlog> replicas, Transport transport, IntConsumer replicaPoller) {
+    ApplyScheduler(List<? extends Backlog> replicas, IntConsumer replicaPoller) {
         this.replicas = replicas;
-        this.transport = transport;
+
         this.replicaPoller = replicaPoller;
     }
 
@@ -57,20 +58,21 @@ final class ApplyScheduler {
         (awaited ? awaitedIndexes : dueIndexes).set(replicaIndex);
     }
 
-    /** Applies one iteration's entries, and returns the time of the next. */
-    long poll(long nowNanos) {
+    void applyAwaitedEntries() {
+        for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
+            awaitedBytes += applyAndPoll(index, LARGE_BUDGET_BYTES);
+        }
+    }
+
+    /** Applies other entries with what is left of this iteration's budget, and returns the time of the next iteration. */
+    long applyOtherEntries(long nowNanos) {
         if (nowNanos >= nextBudgetNanos) {
             nextBudgetNanos = nowNanos + BUDGET_INTERVAL_NANOS;
             budgetBytes = computeBudgetBytes();
         }
-        transport.flush();
-        int remainingBytes = budgetBytes;
-        for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
-            remainingBytes -= applyAndPoll(index, MAX_BUDGET_BYTES);
-        }
-        transport.flush();
         // Awaited entries must not starve the others.
-        remainingBytes = Math.max(budgetBytes / 4, remainingBytes);
+        int remainingBytes = Math.max(budgetBytes / 4, budgetBytes - awaitedBytes);
+        awaitedBytes = 0;
         while (remainingBytes > 0 && !dueIndexes.isEmpty()) {
             lastDueIndex = dueIndexes.nextSetBit(lastDueIndex + 1);
             if (lastDueIndex >= 0) {
@@ -83,10 +85,14 @@ final class ApplyScheduler {
 
     private int computeBudgetBytes() {
         double backlog = 0;
+        int minBytes = MIN_BUDGET_BYTES;
         for (int index = 0; index < replicas.size(); index++) {
-            backlog += replicas.get(index).getUnappliedBytes() / BACKLOG_UNIT_BYTES;
+            double replicaBacklog = replicas.get(index).getUnappliedBytes() / BACKLOG_UNIT_BYTES;
+            backlog += replicaBacklog;
+            // Raft does not count such a replica as fit to lead.
+            minBytes = replicaBacklog > 1 ? LARGE_BUDGET_BYTES : minBytes;
         }
-        return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
+        return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), minBytes, MAX_BUDGET_BYTES);
     }
 
     private int applyAndPoll(int index, int maxBytes) {

@@ -71,7 +71,7 @@ final class BackgroundApplier {
     }
 
     boolean isKeepingUp(long nowNanos) {
-        if (!hasCommittedEntries()) {
+        if (!replica.hasCommittedEntries()) {
             caughtUpNanos = nowNanos;
         }
         return nowNanos - caughtUpNanos < MAX_LAG_NANOS;
@@ -79,7 +79,7 @@ final class BackgroundApplier {
 
     /** Starts a batch if one is due, and returns the time at which to call again. */
     long poll(long nowNanos) {
-        if (taskPending || !hasCommittedEntries()) {
+        if (taskPending || !replica.hasCommittedEntries()) {
             return Loop.NO_DEADLINE;
         }
         RaftGroup raftGroup = replica.getRaftGroup();
@@ -163,9 +163,5 @@ final class BackgroundApplier {
         taskPending = false;
         finishBatch();
         replica.requestPoll();
-    }
-
-    private boolean hasCommittedEntries() {
-        return replica.getRaftGroup().getAppliedIndex() < replica.getRaftGroup().getCommitIndex();
     }
 }

@@ -1,9 +1,11 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftHost;
@@ -31,18 +33,17 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements ApplyScheduler.Backlog {
     /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
     private static final int MAX_ROUND_BYTES = 192 * 1024;
-    /** A replica with more than this left to apply bypasses the scheduler's budget. */
-    private static final int MAX_DEFERRED_BYTES = 1024 * 1024;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     private final ReplicaHost host;
+    private final Pipeline pipeline;
     private final int indexInHost;
     private final int group;
     private final NodeContext node;
     private final ReplicaSender sender;
     private final int maxRoundBytes;
-    private final int maxDeferredBytes;
+
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
@@ -54,22 +55,22 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     private int publishedLeaderId = RaftGroup.NO_NODE;
     private boolean leader;
-    private boolean applyDeferred;
+    private boolean appliedByLoop;
     private boolean raftServing;
     private boolean fitToLead = true;
-    private boolean pollingStateMachine;
-    private boolean proposedSincePoll;
+
     private long appliedBytes;
 
     Replica(ReplicaHost host, int indexInHost, int group, ReplicatedStateMachine stateMachine) throws IOException {
         LoopContext loop = host.getLoopContext();
         this.host = host;
+        this.pipeline = host.getPipeline();
         this.indexInHost = indexInHost;
         this.group = group;
         this.node = host.getNodeContext();
         this.sender = new ReplicaSender(group, host);
         this.maxRoundBytes = node.getSettings().scaleSize(MAX_ROUND_BYTES, 1);
-        this.maxDeferredBytes = node.getSettings().scaleSize(MAX_DEFERRED_BYTES, 1);
+
         this.stateMachine = stateMachine;
         this.snapshotFile =
                 new SnapshotFile(group, host.getStorage().getSnapshots(), loop.getSnapshotExecutor(), stateMachine);
@@ -94,7 +95,9 @@ public final class Replica implements ApplyScheduler.Backlog {
                 new RaftCallbacks(),
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
-        this.awaitedEntries = new AwaitedEntries(raftGroup);
+        this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
+        // The scheduler or the background applier decides when entries are applied.
+        raftGroup.setApplyPaused(true);
         if (metadata == null) {
             raftGroup.markLogDamaged();
         }
@@ -108,10 +111,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     /** Proposes an entry, or returns false if this replica does not lead. Entries apply in order unless it stops leading. */
     public boolean propose(DirectBuffer entry, int offset, int length) {
-        proposedSincePoll = true;
-        if (!pollingStateMachine) {
-            requestPoll();
-        }
+        pipeline.onEntryProposed(indexInHost);
         return leader && raftGroup.propose(entry, offset, length);
     }
 
@@ -141,11 +141,21 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     public void requestPoll() {
-        host.requestPoll(indexInHost);
+        requestProposal();
+        pipeline.requestReplication(indexInHost);
+    }
+
+    /** Like {@link #requestPoll}, after input that changed nothing in the Raft group. */
+    public void requestProposal() {
+        pipeline.requestProposal(indexInHost);
     }
 
     int getGroup() {
         return group;
+    }
+
+    boolean hasCommittedEntries() {
+        return raftGroup.getAppliedIndex() < raftGroup.getCommitIndex();
     }
 
     boolean isApplyingInBackground() {
@@ -166,7 +176,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     void onMessage(int senderId, DirectBuffer buffer, int offset, int length, long nowNanos) {
         if (MessageHeaders.getSchemaId(buffer, offset, length) == RaftGroup.SCHEMA_ID) {
-            requestPoll();
+            pipeline.requestReplication(indexInHost);
             if (!raftGroup.onMessage(senderId, buffer, offset, length, nowNanos)) {
                 incrementCounter("malformed_messages");
             }
@@ -176,48 +186,43 @@ public final class Replica implements ApplyScheduler.Backlog {
         }
     }
 
-    long poll(long nowNanos) {
-        int leaderId = raftGroup.getLeaderId();
-        boolean following = leaderId != RaftGroup.NO_NODE && leaderId != node.getNodeId();
-        boolean inBackground = appliesInBackground && backgroundApplier.isKeepingUp(nowNanos) && following;
-        applyDeferred = (following ? !appliesInBackground : leader) && raftGroup.getUnappliedBytes() < maxDeferredBytes;
-        raftGroup.setApplyPaused(inBackground || applyDeferred);
-        long raftDeadlineNanos = raftGroup.poll(nowNanos);
-        long deadlineNanos = history.poll(nowNanos);
-        if (inBackground) {
-            deadlineNanos = Math.min(deadlineNanos, backgroundApplier.poll(nowNanos));
-        }
+    long proposeEntries(long nowNanos) {
+        return stateMachine.proposeEntries(nowNanos);
+    }
+
+    /** Persists and sends what Raft has pending, continues transfers, and schedules the committed entries. */
+    long replicateEntries(long nowNanos) {
+        long deadlineNanos = raftGroup.poll(nowNanos);
+        deadlineNanos = Math.min(deadlineNanos, history.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, transfers.poll(nowNanos));
         // A leader that has repaired its history resumes only when none of its earlier proposals is left to apply.
         if (leader || (raftServing && raftGroup.getUnappliedBytes() == 0)) {
             updateLeadership();
         }
-        pollingStateMachine = true;
-        deadlineNanos = Math.min(deadlineNanos, stateMachine.poll(nowNanos));
-        pollingStateMachine = false;
-        if (proposedSincePoll) {
-            proposedSincePoll = false;
-            long previousAppliedBytes = appliedBytes;
-            raftDeadlineNanos = raftGroup.poll(nowNanos);
-            if (appliedBytes != previousAppliedBytes) {
-                requestPoll();
-            }
-        }
-        if (applyDeferred
-                && raftGroup.getAppliedIndex() < raftGroup.getCommitIndex()
-                && (!following || raftGroup.getUnappliedBytes() > maxRoundBytes)) {
-            host.getApplyScheduler().scheduleReplica(indexInHost, awaitedEntries.hasCommittedEntry());
-        }
         // A status from the middle of a handover would otherwise keep the node unready until the next periodic one.
         if (raftGroup.getLeaderId() != publishedLeaderId) {
             publishStatus();
         }
-        return Math.min(deadlineNanos, raftDeadlineNanos);
+        appliedByLoop = !(appliesInBackground && backgroundApplier.isKeepingUp(nowNanos) && isFollowing());
+        if (!appliedByLoop) {
+            return Math.min(deadlineNanos, backgroundApplier.poll(nowNanos));
+        }
+        scheduleCommittedEntries();
+        return deadlineNanos;
+    }
+
+    /** Sends the results of the entries that were just applied, and returns the deadline of {@link #proposeEntries}. */
+    long publishResults(long nowNanos) {
+        awaitedEntries.removeAppliedEntries(nowNanos);
+        scheduleCommittedEntries();
+        return leader ? stateMachine.publishResults(nowNanos) : Loop.NO_DEADLINE;
     }
 
     /** Declares that a client awaits the entry that was just proposed, which is therefore applied before other work. */
-    public void markLastEntryAwaited() {
-        awaitedEntries.addLastEntry();
+    public void markLastEntryAwaited(long requestArrivalNanos) {
+        long nowNanos = host.getNowNanos();
+        host.getLoopContext().recordDuration(Stage.PROPOSAL_WAIT, nowNanos - requestArrivalNanos);
+        awaitedEntries.addLastEntry(nowNanos);
     }
 
     @Override
@@ -227,8 +232,12 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     @Override
     public int applyDeferredEntries(int budgetBytes) {
+        if (!leader && !isFollowing() && hasCommittedEntries()) {
+            // A new leader starts to serve once it has applied the entries of earlier terms.
+            pipeline.requestReplication(indexInHost);
+        }
         long previousAppliedBytes = appliedBytes;
-        return applyDeferred && raftGroup.applyEntries(budgetBytes)
+        return appliedByLoop && raftGroup.applyEntries(budgetBytes)
                 ? budgetBytes
                 : (int) (appliedBytes - previousAppliedBytes);
     }
@@ -310,6 +319,23 @@ public final class Replica implements ApplyScheduler.Backlog {
             // The damaged file would make every later start count as a lost disk.
             host.getStorage().getSnapshots().delete(group);
             return null;
+        }
+    }
+
+    private boolean isFollowing() {
+        int leaderId = raftGroup.getLeaderId();
+        return leaderId != RaftGroup.NO_NODE && leaderId != node.getNodeId();
+    }
+
+    private void scheduleCommittedEntries() {
+        if (!appliedByLoop || !hasCommittedEntries()) {
+            return;
+        }
+        if (!isFollowing()) {
+            // Without a serving leader, every client of the shard awaits these entries.
+            pipeline.getApplyScheduler().scheduleReplica(indexInHost, !leader || awaitedEntries.hasCommittedEntry());
+        } else if (raftGroup.getUnappliedBytes() > maxRoundBytes) {
+            pipeline.getApplyScheduler().scheduleReplica(indexInHost, /* awaited= */ false);
         }
     }
 

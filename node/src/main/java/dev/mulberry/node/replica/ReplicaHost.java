@@ -7,6 +7,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
@@ -22,10 +23,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs the replicas of one loop. They share one appender to the write-ahead log, so that a poll costs one wake-up of the
- * log writer however many groups had work. A replica is polled only when it has input or a deadline.
- */
+/** Owns the replicas of one loop: it delivers their input, maintains them, and runs their {@link Pipeline}. */
 public final class ReplicaHost implements Loop {
     private static final long MAINTENANCE_INTERVAL_NANOS = RaftSettings.DEFAULTS.heartbeatIntervalNanos();
 
@@ -45,12 +43,8 @@ public final class ReplicaHost implements Loop {
     private final List<Replica> replicas = new ArrayList<>();
     private final @Nullable Replica[] replicasByGroup = new Replica[Topology.CONTROL_GROUP + 1];
 
-    /** Indexed like {@link #replicas}, and flat so that a poll does not touch idle replicas. */
-    private final long[] deadlinesNanos = new long[Topology.CONTROL_GROUP + 1];
-
-    private final boolean[] awaitsDurability = new boolean[Topology.CONTROL_GROUP + 1];
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
-    private final ApplyScheduler applyScheduler;
+    private final Pipeline pipeline;
     private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
@@ -65,8 +59,7 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
-        this.applyScheduler =
-                new ApplyScheduler(replicas, loop.getTransport(), index -> pollReplica(index, getNowNanos()));
+        this.pipeline = new Pipeline(replicas, loop);
         storage.registerHost(this);
     }
 
@@ -117,19 +110,8 @@ public final class ReplicaHost implements Loop {
         }
         getCheckpointer().poll(nowNanos);
         long deadlineNanos = Math.min(nextMaintenanceNanos, failureDetector.poll(nowNanos));
-        for (int index = 0; index < replicas.size(); index++) {
-            if (deadlinesNanos[index] <= nowNanos) {
-                pollReplica(index, nowNanos);
-            }
-        }
-        getAppender().flush();
-        deadlineNanos = Math.min(deadlineNanos, applyScheduler.poll(nowNanos));
-        // Applied entries may have caused proposals.
-        getAppender().flush();
-        for (int index = 0; index < replicas.size(); index++) {
-            deadlineNanos = Math.min(deadlineNanos, deadlinesNanos[index]);
-        }
-        return deadlineNanos;
+        loop.recordDuration(Stage.MAINTAIN, getNowNanos() - nowNanos);
+        return Math.min(deadlineNanos, pipeline.runStages(getAppender()));
     }
 
     void attachLog(WriteAheadLog log) {
@@ -138,17 +120,13 @@ public final class ReplicaHost implements Loop {
                 new Checkpointer(log, appender, replicas, node.getSettings().logBytes());
     }
 
-    void requestPoll(int replicaIndex) {
-        deadlinesNanos[replicaIndex] = 0;
-    }
-
     /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
     boolean hasTransferCapacity() {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
     }
 
-    ApplyScheduler getApplyScheduler() {
-        return applyScheduler;
+    Pipeline getPipeline() {
+        return pipeline;
     }
 
     NodeContext getNodeContext() {
@@ -193,15 +171,6 @@ public final class ReplicaHost implements Loop {
         return isFollowed;
     }
 
-    private void pollReplica(int index, long nowNanos) {
-        Replica replica = replicas.get(index);
-        deadlinesNanos[index] = NO_DEADLINE;
-        long deadlineNanos = replica.poll(nowNanos);
-        // The poll itself may have requested another.
-        deadlinesNanos[index] = Math.min(deadlinesNanos[index], deadlineNanos);
-        awaitsDurability[index] = replica.getRaftGroup().hasPendingWrites();
-    }
-
     private void deliverDurability(long nowNanos) {
         long position = getAppender().getDurablePosition();
         if (position != durablePosition || position == getAppender().getAppendedPosition()) {
@@ -211,13 +180,7 @@ public final class ReplicaHost implements Loop {
             return;
         }
         durablePosition = position;
-        for (int index = 0; index < replicas.size(); index++) {
-            // A replica with input may have persisted a vote since its last poll.
-            if (awaitsDurability[index] || deadlinesNanos[index] == 0) {
-                replicas.get(index).getRaftGroup().onDurable(position);
-                requestPoll(index);
-            }
-        }
+        pipeline.onDurable(position);
     }
 
     private void runMaintenance(long nowNanos) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
@@ -54,6 +55,16 @@ public interface ReplicatedStateMachine {
     /** Reports a change of {@link Replica#isLeader}. */
     void onLeadershipChanged(boolean leader);
 
-    /** Runs after committed entries were applied, may call {@link Replica#propose}, and returns the next deadline. */
-    long poll(long nowNanos);
+    /**
+     * Does the pending work, which may call {@link Replica#propose}. It is called after {@link Replica#requestPoll}, and by the
+     * deadline that this method or {@link #publishResults} returned last.
+     */
+    default long proposeEntries(long nowNanos) {
+        return Loop.NO_DEADLINE;
+    }
+
+    /** Sends the results of the entries that a leader has just applied, and returns the deadline of {@link #proposeEntries}. */
+    default long publishResults(long nowNanos) {
+        return Loop.NO_DEADLINE;
+    }
 }

@@ -39,7 +39,9 @@ final class EntryProposer {
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
-    private boolean hasUnproposedRequest;
+    /** When the oldest unproposed command that a client awaits arrived, or 0 if there is none. */
+    private long firstRequestNanos;
+
     private int proposedRulesVersion;
     private long shardTimeOffsetNanos;
     private long lastProposedShardTimeNanos;
@@ -84,7 +86,9 @@ final class EntryProposer {
 
     /** Declares that a client awaits the answer to the command that was just added. */
     void markLastCommandAwaited() {
-        hasUnproposedRequest = true;
+        if (firstRequestNanos == 0) {
+            firstRequestNanos = timeSource.getMonotonicNanos();
+        }
     }
 
     void onEntryApplied(int entryLength) {
@@ -95,20 +99,25 @@ final class EntryProposer {
     /**
      * Proposes the pending commands, or an empty entry if the engine's deadline, given in shard time, has come.
      * A new rules version is logged at once too, because a later leader may be unable to ask every node for it.
-     *
-     * @return the monotonic time at which to call again
      */
-    long flush(long engineDeadlineNanos, long nowNanos) {
+    void proposeEntries(long engineDeadlineNanos, long nowNanos) {
         while (!heldEntries.isEmpty() && hasLogCapacity()) {
             proposeEntry(heldEntries.remove());
         }
+        if (getDeadlineNanos(engineDeadlineNanos, nowNanos) <= nowNanos) {
+            proposeEntry(entry);
+            firstRequestNanos = 0;
+        }
+    }
+
+    /** Returns the monotonic time at which {@link #proposeEntries} has work. */
+    long getDeadlineNanos(long engineDeadlineNanos, long nowNanos) {
         if (!hasLogCapacity()) {
             return Loop.NO_DEADLINE;
         }
         if (entry.hasCommands()) {
-            proposeEntry(entry);
+            return nowNanos;
         }
-        hasUnproposedRequest = false;
         long dueNanos = proposedRulesVersion < node.getSiteRulesVersion() ? 0 : engineDeadlineNanos;
         boolean deadlineCovered = unappliedEntryCount > 0 && dueNanos <= lastProposedShardTimeNanos;
         if (dueNanos == ShardEngine.NO_DEADLINE || deadlineCovered) {
@@ -117,11 +126,7 @@ final class EntryProposer {
         if (dueNanos > nowNanos + shardTimeOffsetNanos) {
             return dueNanos - shardTimeOffsetNanos;
         }
-        if (!originLogVerified || !clockGuard.mayStamp()) {
-            return nowNanos + STAMPING_RETRY_NANOS;
-        }
-        proposeEntry(entry);
-        return Loop.NO_DEADLINE;
+        return originLogVerified && clockGuard.mayStamp() ? nowNanos : nowNanos + STAMPING_RETRY_NANOS;
     }
 
     boolean isOriginLogVerified() {
@@ -151,8 +156,8 @@ final class EntryProposer {
         writer.setRulesVersion(proposedRulesVersion);
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {
             unappliedEntryCount++;
-            if (hasUnproposedRequest) {
-                replica.markLastEntryAwaited();
+            if (firstRequestNanos != 0) {
+                replica.markLastEntryAwaited(firstRequestNanos);
             }
         }
         writer.reset();

@@ -42,7 +42,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final EntryProposer proposer;
     private final ShardService[] services;
     private ShardEngine engine;
-    private long nextPollNanos;
+
     private long confirmedIndex;
 
     ShardReplica(
@@ -66,7 +66,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         for (ShardService service : services) {
             if (service.getSchemaId() == schemaId) {
                 service.onMessage(source, buffer, offset, length);
-                requestPoll();
+                replica.requestProposal();
                 return;
             }
         }
@@ -84,27 +84,21 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         engine.apply(entry, offset, length);
         if (isLeader()) {
             proposer.onEntryApplied(length);
-            nextPollNanos = 0;
         }
     }
 
     @Override
-    public long poll(long nowNanos) {
-        if (nowNanos < nextPollNanos) {
-            return nextPollNanos;
-        }
-        nextPollNanos = Loop.NO_DEADLINE;
-        long deadlineNanos = Loop.NO_DEADLINE;
-        for (ShardService service : services) {
-            deadlineNanos = Math.min(deadlineNanos, service.poll(nowNanos));
-        }
+    public long proposeEntries(long nowNanos) {
+        long deadlineNanos = pollServices(nowNanos);
         if (isLeader()) {
-            deadlineNanos = Math.min(deadlineNanos, proposer.flush(engine.getNextDeadlineNanos(), nowNanos));
-            deadlineNanos = Math.min(deadlineNanos, Loop.computeNextTick(nowNanos, LEADER_POLL_INTERVAL_NANOS));
+            proposer.proposeEntries(engine.getNextDeadlineNanos(), nowNanos);
         }
-        // A service may have requested another poll.
-        nextPollNanos = Math.min(nextPollNanos, deadlineNanos);
-        return nextPollNanos;
+        return Math.min(deadlineNanos, getProposalDeadlineNanos(nowNanos));
+    }
+
+    @Override
+    public long publishResults(long nowNanos) {
+        return Math.min(pollServices(nowNanos), getProposalDeadlineNanos(nowNanos));
     }
 
     @Override
@@ -302,8 +296,23 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void requestPoll() {
-        nextPollNanos = 0;
         replica.requestPoll();
+    }
+
+    private long pollServices(long nowNanos) {
+        long deadlineNanos = Loop.NO_DEADLINE;
+        for (ShardService service : services) {
+            deadlineNanos = Math.min(deadlineNanos, service.poll(nowNanos));
+        }
+        return deadlineNanos;
+    }
+
+    private long getProposalDeadlineNanos(long nowNanos) {
+        return isLeader()
+                ? Math.min(
+                        proposer.getDeadlineNanos(engine.getNextDeadlineNanos(), nowNanos),
+                        Loop.computeNextTick(nowNanos, LEADER_POLL_INTERVAL_NANOS))
+                : Loop.NO_DEADLINE;
     }
 
     private static EngineSettings createEngineSettings(NodeContext node) {

@@ -12,7 +12,7 @@ class ApplySchedulerTest {
 
     private final List<FakeReplica> replicas = new ArrayList<>();
     private final List<Integer> polledIndexes = new ArrayList<>();
-    private final ApplyScheduler scheduler = new ApplyScheduler(replicas, (_, _, _, _, _) -> true, this::pollReplica);
+    private final ApplyScheduler scheduler = new ApplyScheduler(replicas, this::pollReplica);
 
     @Test
     void awaitedEntriesOvertakeABurstOfImports() {
@@ -21,7 +21,7 @@ class ApplySchedulerTest {
         scheduler.scheduleReplica(0, /* awaited= */ false);
         scheduler.scheduleReplica(1, /* awaited= */ true);
 
-        assertThat(scheduler.poll(0)).isZero();
+        assertThat(runIteration(0)).isZero();
 
         assertThat(polledIndexes).containsExactly(1, 0);
         assertThat(awaited.unappliedBytes).isZero();
@@ -37,7 +37,7 @@ class ApplySchedulerTest {
         scheduler.scheduleReplica(1, /* awaited= */ false);
 
         for (int count = 0; count < 4; count++) {
-            scheduler.poll(0);
+            runIteration(0);
         }
 
         assertThat(polledIndexes).containsExactly(1, 0, 1, 0);
@@ -47,13 +47,13 @@ class ApplySchedulerTest {
     @Test
     void aFollowerWaitsForTheNextRound() {
         FakeReplica follower = addReplica(false, 500);
-        assertThat(scheduler.poll(0)).isEqualTo(ROUND_NANOS);
+        assertThat(runIteration(0)).isEqualTo(ROUND_NANOS);
         follower.unappliedBytes = 300;
 
-        scheduler.poll(ROUND_NANOS - 1);
+        runIteration(ROUND_NANOS - 1);
         assertThat(follower.unappliedBytes).isEqualTo(300);
 
-        scheduler.poll(ROUND_NANOS);
+        runIteration(ROUND_NANOS);
         assertThat(follower.unappliedBytes).isZero();
     }
 
@@ -63,10 +63,15 @@ class ApplySchedulerTest {
 
         for (int millis = 0; millis < 10_000; millis++) {
             follower.unappliedBytes += 16 * 1024;
-            scheduler.poll(TimeUnit.MILLISECONDS.toNanos(millis));
+            runIteration(TimeUnit.MILLISECONDS.toNanos(millis));
         }
 
         assertThat(follower.unappliedBytes).isLessThan(5 << 20);
+    }
+
+    private long runIteration(long nowNanos) {
+        scheduler.applyAwaitedEntries();
+        return scheduler.applyOtherEntries(nowNanos);
     }
 
     private FakeReplica addReplica(boolean leader, int unappliedBytes) {

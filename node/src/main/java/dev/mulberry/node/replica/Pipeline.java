@@ -1,0 +1,133 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.Stage;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.storage.wal.WalAppender;
+import java.util.List;
+
+/**
+ * The order of work in one iteration over a loop's replicas. Each stage runs over all replicas that are ready for it, so they
+ * share one write to the log and one to each peer. A replica is ready after input or at a deadline, and costs nothing otherwise.
+ */
+final class Pipeline {
+    private static final int MAX_REPLICA_COUNT = Topology.MAX_SHARD_COUNT;
+
+    // Indexed like the replicas, and flat so that an iteration does not touch idle ones.
+    private final long[] proposalDeadlinesNanos = new long[MAX_REPLICA_COUNT];
+    private final long[] replicationDeadlinesNanos = new long[MAX_REPLICA_COUNT];
+    private final boolean[] awaitsDurability = new boolean[MAX_REPLICA_COUNT];
+
+    private final List<Replica> replicas;
+    private final LoopContext loop;
+    private final ApplyScheduler applyScheduler;
+    private long stageStartNanos;
+
+    Pipeline(List<Replica> replicas, LoopContext loop) {
+        this.replicas = replicas;
+        this.loop = loop;
+        applyScheduler = new ApplyScheduler(replicas, this::publishResults);
+    }
+
+    /** Runs the stages, and returns the time of the next iteration. */
+    long runStages(WalAppender appender) {
+        long nowNanos = getNowNanos();
+        stageStartNanos = nowNanos;
+
+        proposeEntries(nowNanos);
+        endStage(Stage.PROPOSE);
+
+        replicateEntries(nowNanos);
+        appender.flush();
+        loop.getTransport().flush();
+        endStage(Stage.REPLICATE);
+
+        applyScheduler.applyAwaitedEntries();
+        loop.getTransport().flush();
+        endStage(Stage.ANSWER);
+
+        long deadlineNanos = applyScheduler.applyOtherEntries(nowNanos);
+        endStage(Stage.APPLY);
+
+        return Math.min(
+                deadlineNanos, Math.min(findEarliest(proposalDeadlinesNanos), findEarliest(replicationDeadlinesNanos)));
+    }
+
+    ApplyScheduler getApplyScheduler() {
+        return applyScheduler;
+    }
+
+    void requestProposal(int replicaIndex) {
+        proposalDeadlinesNanos[replicaIndex] = 0;
+    }
+
+    void requestReplication(int replicaIndex) {
+        replicationDeadlinesNanos[replicaIndex] = 0;
+    }
+
+    void onEntryProposed(int replicaIndex) {
+        requestReplication(replicaIndex);
+    }
+
+    void recordCommitWait(long durationNanos) {
+        loop.recordDuration(Stage.COMMIT_WAIT, durationNanos);
+    }
+
+    void onDurable(long position) {
+        for (int index = 0; index < replicas.size(); index++) {
+            // A replica with input may have persisted a vote since it last replicated.
+            if (awaitsDurability[index] || replicationDeadlinesNanos[index] == 0) {
+                replicas.get(index).getRaftGroup().onDurable(position);
+                requestReplication(index);
+            }
+        }
+    }
+
+    private void proposeEntries(long nowNanos) {
+        for (int index = 0; index < replicas.size(); index++) {
+            if (proposalDeadlinesNanos[index] <= nowNanos) {
+                proposalDeadlinesNanos[index] = Loop.NO_DEADLINE;
+                lowerDeadline(proposalDeadlinesNanos, index, replicas.get(index).proposeEntries(nowNanos));
+            }
+        }
+    }
+
+    private void replicateEntries(long nowNanos) {
+        for (int index = 0; index < replicas.size(); index++) {
+            if (replicationDeadlinesNanos[index] <= nowNanos) {
+                Replica replica = replicas.get(index);
+                replicationDeadlinesNanos[index] = Loop.NO_DEADLINE;
+                lowerDeadline(replicationDeadlinesNanos, index, replica.replicateEntries(nowNanos));
+                awaitsDurability[index] = replica.getRaftGroup().hasPendingWrites();
+            }
+        }
+    }
+
+    private void publishResults(int index) {
+        lowerDeadline(proposalDeadlinesNanos, index, replicas.get(index).publishResults(getNowNanos()));
+    }
+
+    /** Keeps a request that the replica made while it ran. */
+    private static void lowerDeadline(long[] deadlinesNanos, int index, long deadlineNanos) {
+        deadlinesNanos[index] = Math.min(deadlinesNanos[index], deadlineNanos);
+    }
+
+    private long findEarliest(long[] deadlinesNanos) {
+        long earliestNanos = Loop.NO_DEADLINE;
+        for (int index = 0; index < replicas.size(); index++) {
+            earliestNanos = Math.min(earliestNanos, deadlinesNanos[index]);
+        }
+        return earliestNanos;
+    }
+
+    private void endStage(Stage stage) {
+        long nowNanos = getNowNanos();
+        loop.recordDuration(stage, nowNanos - stageStartNanos);
+        stageStartNanos = nowNanos;
+    }
+
+    private long getNowNanos() {
+        return loop.getTimeSource().getMonotonicNanos();
+    }
+}
