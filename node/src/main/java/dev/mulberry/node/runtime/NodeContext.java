@@ -6,9 +6,13 @@ import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.control.SecretHash;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** What all loops of one node share. Thread-safe. */
 public final class NodeContext {
+    /** Long enough for the load estimates of placement to forget a catch-up. */
+    private static final long CATCH_UP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final int nodeId;
     private final NodeSettings settings;
     private final ClockGuard clockGuard;
@@ -20,6 +24,7 @@ public final class NodeContext {
     private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
+    private volatile long catchUpEndNanos;
     private volatile boolean draining;
     private volatile boolean warmingUp;
 
@@ -122,6 +127,15 @@ public final class NodeContext {
 
     public void setWarmingUp(boolean warmingUp) {
         this.warmingUp = warmingUp;
+    }
+
+    /** Returns whether a shard that this node leads has recently been importing another site's backlog. */
+    public boolean isCatchingUp(long nowNanos) {
+        return nowNanos < catchUpEndNanos;
+    }
+
+    public void recordCatchUp(long nowNanos) {
+        catchUpEndNanos = nowNanos + CATCH_UP_MEMORY_NANOS;
     }
 
     /** Returns whether an operator has asked this node to hand over its leaderships. */

@@ -50,8 +50,8 @@ final class ImportPacer {
         spentUntilNanos = Math.max(spentUntilNanos, dueNanos - MAX_CREDIT_NANOS);
     }
 
-    /** Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. */
-    boolean tryAcquire(long timestamp, long nowNanos) {
+    /** Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. A log that is not catching up keeps the full speed, because confirmations wait for it. */
+    boolean tryAcquire(long timestamp, boolean isCatchingUp, long nowNanos) {
         if (nowNanos < resumeNanos) {
             return false;
         }
@@ -59,7 +59,8 @@ final class ImportPacer {
             resumeNanos = nowNanos + PAUSE_NANOS;
             return false;
         }
-        long costNanos = (long) ((double) Math.clamp(timestamp - lastTimestamp, 0, MAX_GAP_NANOS) / speed);
+        float currentSpeed = isCatchingUp ? speed : Math.max(speed, CatchUpController.MAX_SPEED);
+        long costNanos = (long) ((double) Math.clamp(timestamp - lastTimestamp, 0, MAX_GAP_NANOS) / currentSpeed);
         spentUntilNanos += costNanos;
         lastTimestamp = timestamp;
         return true;

@@ -42,6 +42,9 @@ final class OriginImporter {
     private boolean isDelayedByTimestamp;
     private boolean isInsideMatch;
 
+    /** Stays set through the last second of a backlog, which would otherwise be imported in one burst. */
+    private boolean isCatchingUp;
+
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
     OriginImporter(Shard shard, int origin, OriginSubscription subscription, OriginImporter[] importersByOrigin) {
         this.shard = shard;
@@ -102,6 +105,7 @@ final class OriginImporter {
     /** Proposes at most one command, and returns whether it made progress. */
     boolean proposeNextEvents(long nowNanos) {
         ReceivedBatch batch = queue.peekBatch();
+        isCatchingUp &= batch != null;
         if (isInsideMatch && hasMatchEnded(batch)) {
             isInsideMatch = false;
             pending.proposeCommand();
@@ -176,13 +180,15 @@ final class OriginImporter {
         long timestamp = EventCodec.readTimestamp(batch.getEvents(), batch.getPosition());
         isDelayedByTimestamp = timestamp > maxTimestamp && maxTimestamp != HybridTimestamp.UNSTAMPED;
         boolean isBacklog = LogProgress.isBacklog(timestamp, newestTimestamp);
+        isCatchingUp |= isBacklog;
         if (timestamp > maxTimestamp || !checkDependencies(batch)) {
             return false;
         }
         if (isInsideMatch || (isBacklog && index <= requiredIndex)) {
             return true;
         }
-        return !(isBacklog && pacer.isBeyondLimit(index, timestamp)) && pacer.tryAcquire(timestamp, nowNanos);
+        return !(isBacklog && pacer.isBeyondLimit(index, timestamp))
+                && pacer.tryAcquire(timestamp, isCatchingUp, nowNanos);
     }
 
     /** A malformed event passes here, because the engine rejects it. */

@@ -136,7 +136,11 @@ final class ShardImporter {
                 hasBacklog,
                 engine.isReachable(links.first().getSite())
                         && engine.isReachable(links.second().getSite()),
+                shard.getLoopContext().getNodeBusyShare(),
                 nowNanos);
+        if (hasBacklog && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)) {
+            shard.getNodeContext().recordCatchUp(nowNanos);
+        }
         updatePacers(nowNanos);
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];

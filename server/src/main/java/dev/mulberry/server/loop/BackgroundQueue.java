@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -36,6 +37,7 @@ final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
     private final ExecutorService worker;
     private final ExecutorService overdueWorker;
     private final LongSupplier nanoClock;
+    private final AtomicLong busyNanos = new AtomicLong();
     private final Executor loop;
     private final FailureHandler failureHandler;
 
@@ -68,6 +70,10 @@ final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
         stopped = true;
         worker.close();
         overdueWorker.close();
+    }
+
+    long getBusyNanos() {
+        return busyNanos.get();
     }
 
     private static ExecutorService startWorker(String threadName, UnaryOperator<Runnable> priority) {
@@ -105,6 +111,7 @@ final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
         long startNanos = nanoClock.getAsLong();
         (isRead ? reads : orderedJobs).remove().body().run();
         long elapsedNanos = nanoClock.getAsLong() - startNanos;
+        busyNanos.addAndGet(elapsedNanos);
         readExcessNanos += isRead ? elapsedNanos : -elapsedNanos;
     }
 

@@ -86,13 +86,9 @@ public final class LoopGroup {
         }
     }
 
-    double getMaxBusyShare() {
-        double maxBusyShare = 0;
-        for (int index = 0; index < threads.size(); index++) {
-            maxBusyShare =
-                    Math.max(maxBusyShare, threads.get(index).getTimings().getBusyShare());
-        }
-        return maxBusyShare;
+    public BusyShareMeter createBusyShareMeter() {
+        return new BusyShareMeter(
+                threads.stream().flatMap(LoopThread::streamBusyNanos).toList());
     }
 
     int getThreadIndex(int address) {

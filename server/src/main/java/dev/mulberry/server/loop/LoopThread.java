@@ -23,7 +23,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +64,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final LoopTimings timings = new LoopTimings();
+    private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private @Nullable Loop loop;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
 
@@ -166,7 +169,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     @Override
     public double getNodeBusyShare() {
-        return group.getMaxBusyShare();
+        return busyShareMeter.measureMaxBusyShare(timeSource.getMonotonicNanos());
     }
 
     @Override
@@ -230,8 +233,14 @@ public final class LoopThread implements LoopContext, Transport {
         group.reportFailure(failure);
     }
 
+    /** Returns the total busy time of the loop, and of each background thread that must keep up with it. */
+    Stream<LongSupplier> streamBusyNanos() {
+        return Stream.of(timings::getBusyNanos, backgroundQueue::getBusyNanos, applyQueue::getBusyNanos);
+    }
+
     void startThread(Loop newLoop) {
         loop = newLoop;
+        busyShareMeter = group.createBusyShareMeter();
         thread.start();
     }
 
@@ -331,7 +340,7 @@ public final class LoopThread implements LoopContext, Transport {
 
         long nowNanos = timeSource.getMonotonicNanos();
         lastBusyNanos = nowNanos - busySinceNanos;
-        timings.recordIteration(busySinceNanos, nowNanos);
+        timings.recordIteration(lastBusyNanos);
         busySinceNanos = 0;
         if (lastBusyNanos < batchIntervalNanos) {
             LockSupport.parkNanos(batchIntervalNanos - lastBusyNanos);

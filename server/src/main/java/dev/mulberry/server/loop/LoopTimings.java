@@ -2,19 +2,15 @@ package dev.mulberry.server.loop;
 
 import dev.mulberry.node.runtime.Stage;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
 /** Where one loop's time goes. The loop's thread records, and any thread may read. */
 public final class LoopTimings {
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
     private final SingleWriterRecorder[] microsByStage = new SingleWriterRecorder[Stage.values().length];
-    private long windowStartNanos;
-    private long windowBusyNanos;
-    private volatile double busyShare;
+    private final AtomicLong busyNanos = new AtomicLong();
 
     LoopTimings() {
         Arrays.setAll(microsByStage, _ -> new SingleWriterRecorder(2));
@@ -30,23 +26,17 @@ public final class LoopTimings {
         return microsByStage[stage.ordinal()].getIntervalHistogram();
     }
 
-    /** Returns the fraction of the latest 50 ms window that the loop spent in iterations. */
-    public double getBusyShare() {
-        return busyShare;
+    long getBusyNanos() {
+        return busyNanos.get();
     }
 
     void recordStage(Stage stage, long durationNanos) {
         microsByStage[stage.ordinal()].recordValue(roundToMicros(durationNanos));
     }
 
-    void recordIteration(long startNanos, long endNanos) {
-        iterationMicros.recordValue(roundToMicros(endNanos - startNanos));
-        windowBusyNanos += endNanos - startNanos;
-        if (endNanos - windowStartNanos >= WINDOW_NANOS) {
-            busyShare = (double) windowBusyNanos / (double) (endNanos - windowStartNanos);
-            windowStartNanos = endNanos;
-            windowBusyNanos = 0;
-        }
+    void recordIteration(long durationNanos) {
+        iterationMicros.recordValue(roundToMicros(durationNanos));
+        busyNanos.setRelease(busyNanos.getPlain() + durationNanos);
     }
 
     private static long roundToMicros(long nanos) {
