@@ -10,6 +10,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.monitoring.LoadLogger;
 import dev.mulberry.server.monitoring.MonitoringServer;
 import dev.mulberry.server.monitoring.NodeMetrics;
 import dev.mulberry.server.monitoring.Readiness;
@@ -112,7 +113,10 @@ public final class ServerProcess {
             Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
                     .start(Posix.withBackgroundPriority(() -> warmUp(server, timeSource)));
+            LoadLogger loadLogger = new LoadLogger(
+                    server.getNode().getContext(), server.getLoops().createBusyShareMeter());
             while (true) {
+                loadLogger.logChanges(timeSource.getMonotonicNanos());
                 checkNode(server.getNode(), warmUp.isAlive());
                 Thread.sleep(CHECK_INTERVAL);
             }

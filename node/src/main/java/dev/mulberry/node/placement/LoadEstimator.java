@@ -16,6 +16,11 @@ final class LoadEstimator {
     private long previousNanos;
     private double bytesPerSecond;
 
+    /** Leaves the time until the next sample out of the estimate. */
+    void skipInterval() {
+        previousLeaderId = NodeId.NONE;
+    }
+
     /** Adds a sample and returns the load. Byte counts are comparable only between samples from one node. */
     double estimateLoad(int leaderId, long appliedBytes, long nowNanos) {
         if (leaderId == previousLeaderId && appliedBytes >= previousAppliedBytes) {

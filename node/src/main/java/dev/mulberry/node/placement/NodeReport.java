@@ -10,11 +10,13 @@ import java.util.List;
  *
  * @param healthy whether its clock and its disk space allow it to lead
  * @param servingClients false once a drain has moved its clients to other nodes
+ * @param catchingUp whether it is importing another site's backlog
  * @param caughtUpGroups the groups whose log and history it holds in full
  */
 record NodeReport(
         boolean healthy,
         boolean servingClients,
+        boolean catchingUp,
         int shardLoopCount,
         List<Integer> caughtUpGroups,
         List<LedGroup> ledGroups) {
@@ -38,10 +40,11 @@ record NodeReport(
         }
     }
 
-    static NodeReport of(NodeContext node, boolean servingClients, List<ReplicaStatus> statuses) {
+    static NodeReport of(NodeContext node, boolean servingClients, List<ReplicaStatus> statuses, long nowNanos) {
         return new NodeReport(
                 node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
                 servingClients,
+                node.isCatchingUp(nowNanos),
                 node.getSettings().shardLoopCount(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)

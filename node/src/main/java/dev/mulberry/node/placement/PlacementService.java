@@ -60,8 +60,11 @@ public final class PlacementService implements LoopService {
         control.registerCommand(
                 REPORT_COMMAND,
                 Scope.NODE,
-                _ -> CompletableFuture.completedFuture(
-                        NodeReport.of(node, isServingClients(), statuses.getStatuses())));
+                _ -> CompletableFuture.completedFuture(NodeReport.of(
+                        node,
+                        isServingClients(),
+                        statuses.getStatuses(),
+                        loop.getTimeSource().getMonotonicNanos())));
         new NodeCommands(node, control, this::awaitSurvey).registerCommands();
         control.registerCommand(AttestCommand.NAME, Scope.NODE, new AttestCommand(node, loop, control, statuses));
     }

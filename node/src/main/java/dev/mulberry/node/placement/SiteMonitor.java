@@ -44,6 +44,10 @@ final class SiteMonitor {
                                 first.getValue().term() > second.getValue().term() ? first : second);
             }
         });
+        if (reports.values().stream().anyMatch(NodeReport::catchingUp)) {
+            // A backlog says nothing about later load, and moving leaders would take the time that it needs.
+            estimatorsByGroup.values().forEach(LoadEstimator::skipInterval);
+        }
         List<GroupView> groups = leadersByGroup.values().stream()
                 .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
                 .toList();

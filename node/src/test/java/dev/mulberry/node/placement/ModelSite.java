@@ -93,7 +93,7 @@ final class ModelSite {
                     .filter(group -> group.leaderId == nodeId)
                     .map(this::describeGroup)
                     .toList();
-            reports.put(nodeId, new NodeReport(true, true, 2, groupIds, ledGroups));
+            reports.put(nodeId, new NodeReport(true, true, false, 2, groupIds, ledGroups));
         });
         return monitor.recordSurvey(reports, topology, data, nowNanos);
     }

@@ -2,6 +2,7 @@ package dev.mulberry.server.loop;
 
 import dev.mulberry.node.runtime.Stage;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
