@@ -266,8 +266,12 @@ against 13.9, 12.7, 24 and 48 for 0.3.0, alternately.
 - The priority check raised three false alarms. It knew neither cancels that precede their posting, nor cancels that overtake a backlog. And it
   named a posting by its request id alone, which the FIX gateway and the recorder can both draw. That the last caused the five violations on
   VMs is an inference, because that history was not kept. A unit test reproduces the alarm.
-- One of a stalled account's two sessions traded before the other had subscribed. This is the likely cause of two missed fills, also an
-  inference. The recorder now waits, and the check names each fill that is missed.
+- One of a stalled account's two sessions traded before the other had subscribed, and two fills were missed. A sleep of 500 ms in the recorder
+  hid a fault of the library: `connect` completed at the logon, one round trip to the leaders before the streams start. On three idle nodes of
+  0.4.0, a session missed 50 of 50 fills that were ordered before it connected, as it should, but also 2 of 500 that were ordered after
+  `connect` had completed. A read could precede the stream's start in the same way. Now `connect` waits for the streams, the gateway holds a
+  session's reads until then, and the recorder waits for `getStreamStart()`. Starting at the gateway's own cursor would need no round trip, but that
+  cursor is up to 500 ms old, and as old as the outage at a gateway that is cut off.
 
 ### Changed tests
 

@@ -1,6 +1,5 @@
 package dev.mulberry.client;
 
-import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
@@ -90,15 +89,16 @@ public final class MulberryClient implements AutoCloseable {
      * Opens a session through any of {@code siteAddresses}, which must all be nodes of one site. Sessions are assigned to
      * threads in rotation.
      *
-     * @return a future that completes after the first logon, or fails with a {@code MulberryException}
+     * @return a future that completes once the session has logged on and its report streams have started, or fails with a {@code
+     *     MulberryException}. It waits for the streams for 2 s at most; see {@link Session#getStreamStart}
      */
     public CompletableFuture<Session> connect(
             List<InetSocketAddress> siteAddresses, SessionOptions options, SessionListener listener) {
         SessionLoop loop = loops.get(Math.floorMod(sessionCount.getAndIncrement(), loops.size()));
         RequestTracker tracker = new RequestTracker(listener);
-        CompletableFuture<LogonDetails> firstLogon = tracker.awaitLogon();
-        Session session = new Session(loop.openSession(siteAddresses, options, tracker), tracker, directory);
-        return firstLogon.thenApply(logon -> session);
+        SessionDriver driver = loop.openSession(siteAddresses, options, tracker);
+        Session session = new Session(driver, tracker, directory);
+        return driver.getCore().getStreamStart().getCompletionOrTimeout().thenApply(unused -> session);
     }
 
     /** Asks every node for the shards that it leads, for {@link SessionOptions#withLeaderRoute}. The routes cover each

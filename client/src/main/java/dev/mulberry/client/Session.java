@@ -90,6 +90,15 @@ public final class Session implements AutoCloseable {
     }
 
     /**
+     * Returns a future after whose completion the session misses no new report of its account. It is already complete when {@code
+     * connect} is, unless the node has not reached the leader of some shard. A session's own requests and reads wait for the
+     * stream of their shard in any case.
+     */
+    public CompletableFuture<Void> getStreamStart() {
+        return driver.getCore().getStreamStart().getCompletion().copy();
+    }
+
+    /**
      * Pauses or resumes the report stream. After a pause the listener still receives up to one window and one replay page.
      * Later reports wait in the venue's history, while requests, queries and failover keep working.
      *

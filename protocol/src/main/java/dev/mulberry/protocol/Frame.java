@@ -7,9 +7,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 /**
  * A reusable view of one received message.
  *
- * <p>Decoders see only the bytes of this message, so a group or string that claims to be longer throws {@link
- * IndexOutOfBoundsException} instead of reading the next message. An unknown enum value throws {@link
- * IllegalArgumentException} from its accessor.
+ * <p>Decoders see only the bytes of this message. An unknown enum value is read as {@code SBE_UNKNOWN}.
  */
 public final class Frame {
     private final UnsafeBuffer message = new UnsafeBuffer();
@@ -31,7 +29,7 @@ public final class Frame {
     /**
      * Points {@code decoder} at this message and returns it.
      *
-     * @throws MalformedFrameException if the message is shorter than the decoder's fixed fields
+     * @throws MalformedFrameException if the message is shorter than its fields, groups and strings
      */
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
         int blockLength = header.blockLength();
@@ -41,6 +39,7 @@ public final class Frame {
                     + " and " + bodyLength + " body bytes, expected at least " + decoder.sbeBlockLength());
         }
         decoder.wrap(message, MessageHeaderDecoder.ENCODED_LENGTH, blockLength, header.version());
+        MessageBounds.checkLength(decoder);
         return decoder;
     }
 }

@@ -59,7 +59,6 @@ public final class Recorder implements AutoCloseable {
     private static final long LIMITED_QUANTITY = 17;
     private static final long LIMITED_REQUESTS_PER_SECOND = 50;
 
-    private static final Duration STREAM_START_DELAY = Duration.ofMillis(500);
     private static final Duration IDLE_PERIOD = Duration.ofSeconds(4);
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -194,7 +193,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** Adds a dealer and a trader whose connections stall. Each has a second session, so that reports keep arriving. */
-    public void startStalledSessions(double requestsPerSecond, Duration duration) throws InterruptedException {
+    public void startStalledSessions(double requestsPerSecond, Duration duration) {
         for (AccountRole role : List.of(AccountRole.DEALER, AccountRole.TRADER)) {
             AccountDefinition account =
                     new AccountDefinition(namePrefix + "stalled-" + role.value(), role, Secrets.generateSecret());
@@ -214,9 +213,7 @@ public final class Recorder implements AutoCloseable {
             featureSessions.add(stalled);
             List<RecordingSession> sessions = List.of(stalled, addSession(featureSessions, options, null, generator));
             sessions.forEach(session -> session.connectToSite(0).join());
-            // A stream starts at the present, so neither session may trade before all streams of the other have
-            // started.
-            Thread.sleep(STREAM_START_DELAY);
+
             sessions.forEach(session -> session.startLoad(requestsPerSecond, duration));
             SplittableRandom stallRandom = random.split();
             var _ = executor.submit(() -> {

@@ -109,9 +109,13 @@ final class RecordingSession implements SessionListener {
         this.random = random;
     }
 
+    /** Returns a future after whose completion the session receives every new report of its account. */
     CompletableFuture<Void> connectToSite(int firstSite) {
         site = firstSite;
-        return client.connect(addressesBySite.apply(site), options, this).thenAccept(opened -> session = opened);
+        return client.connect(addressesBySite.apply(site), options, this).thenCompose(opened -> {
+            session = opened;
+            return opened.getStreamStart();
+        });
     }
 
     /** Sends requests at a fixed rate for {@code duration}, whether or not they are answered. */

@@ -1,9 +1,13 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A session's three positions in each origin log.
@@ -28,17 +32,25 @@ final class Cursors {
 
     private final long[] positions;
 
-    Cursors(long startedShardMask, long[] positions) {
+    /** The fills of which a drop copy has had the first report and not the second. */
+    private final Set<EventId> incompleteEvents;
+
+    Cursors(long startedShardMask, long[] positions, List<EventId> incompleteEvents) {
+        this.incompleteEvents = new LinkedHashSet<>(incompleteEvents);
         this.startedShardMask = startedShardMask;
         this.positions = positions;
     }
 
     ResumeToken createToken(long coveredShardMask) {
-        return new ResumeToken(coveredShardMask, startedShardMask, positions);
+        return new ResumeToken(coveredShardMask, startedShardMask, positions, List.copyOf(incompleteEvents));
     }
 
     boolean isStarted(int shard) {
         return Protocol.hasShard(startedShardMask, shard);
+    }
+
+    boolean areAllStarted(long shardMask) {
+        return (shardMask & ~startedShardMask) == 0;
     }
 
     boolean isDelivered(int shard, int origin, long position) {
@@ -48,6 +60,19 @@ final class Cursors {
     void advanceDelivered(int shard, int origin, long position) {
         startedShardMask |= 1L << shard;
         advanceSlot(getSlot(shard, origin, DELIVERED), position);
+    }
+
+    /** Records the first of an event's two reports, and returns false if it was delivered before. */
+    boolean beginEvent(EventId eventId) {
+        return incompleteEvents.add(eventId);
+    }
+
+    /** Records the last report of an event. */
+    void completeEvent(int shard, int origin, long position) {
+        if (!incompleteEvents.isEmpty()) {
+            incompleteEvents.remove(new EventId(shard, origin, position));
+        }
+        advanceDelivered(shard, origin, position);
     }
 
     long getSeen(int shard, int origin) {
@@ -77,6 +102,10 @@ final class Cursors {
 
     /** Forgets the positions of a retired incarnation that lie beyond its {@code lastPosition}. */
     void truncateLog(int shard, int origin, long lastPosition) {
+        incompleteEvents.removeIf(eventId -> eventId.shard() == shard
+                && eventId.origin() == origin
+                && eventId.position() > lastPosition
+                && LogPosition.getIncarnation(eventId.position()) == LogPosition.getIncarnation(lastPosition));
         for (int kind = 0; kind < KIND_COUNT; kind++) {
             int slot = getSlot(shard, origin, kind);
             if (LogPosition.getIncarnation(positions[slot]) == LogPosition.getIncarnation(lastPosition)) {

@@ -11,25 +11,18 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsDecoder;
-import java.util.HashSet;
-import java.util.Set;
 
 /** Turns the gateway's at-least-once reports and confirmations into exactly-once listener calls. */
 final class ReportStream {
     private final ExecutionReportDecoder report;
     private final ConfirmationDecoder confirmation;
     private final StreamPositionsDecoder positions = new StreamPositionsDecoder();
-    private final Set<EventId> incompleteEvents = new HashSet<>();
+
     private final Cursors cursors;
     private final PendingRequests requests;
     private final SessionListener listener;
 
-    /** Filtered here too, because a node of release 0.1.0 ignores {@code SelectShards}. */
-    private final long shardMask;
-
-    ReportStream(
-            SessionCodecs codecs, Cursors cursors, PendingRequests requests, SessionListener listener, long shardMask) {
-        this.shardMask = shardMask;
+    ReportStream(SessionCodecs codecs, Cursors cursors, PendingRequests requests, SessionListener listener) {
         this.report = codecs.report;
         this.confirmation = codecs.confirmation;
         this.cursors = cursors;
@@ -43,13 +36,14 @@ final class ReportStream {
         int origin = report.origin();
         long position = report.position();
         boolean repeated = report.flags().duplicate();
-        if (!isSelected(shard) || !acceptReport(repeated)) {
+        if (!acceptReport(repeated)) {
             return;
         }
         cursors.advanceSeen(shard, origin, position);
         boolean fill = report.reportType() == ReportType.FILL;
         boolean remote = origin != logon.getSite();
-        if (fill && !remote && logon.siteCount() > 1) {
+        // Also for a remote fill: a token that the listener takes must not cover the confirmation that follows.
+        if (fill && logon.siteCount() > 1) {
             cursors.addUnconfirmed(shard, origin, position);
         }
         if (repeated) {
@@ -64,9 +58,7 @@ final class ReportStream {
 
     void onConfirmation(Frame frame) {
         frame.decode(confirmation);
-        if (isSelected(confirmation.shard())) {
-            confirmThrough(confirmation.shard(), confirmation.origin(), confirmation.position());
-        }
+        confirmThrough(confirmation.shard(), confirmation.origin(), confirmation.position());
     }
 
     void onStreamPositions(Frame frame) {
@@ -80,18 +72,12 @@ final class ReportStream {
 
     void onLogClosed(Frame frame) {
         LogClosedDecoder closed = frame.decode(new LogClosedDecoder());
-        if (!isSelected(closed.shard())) {
-            return;
-        }
+
         cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
         EventId lastSurvivor = new EventId(closed.shard(), closed.origin(), closed.lastPosition());
         listener.onHistoryLost(lastSurvivor);
         requests.onLogClosed(lastSurvivor);
-    }
-
-    private boolean isSelected(int shard) {
-        return Protocol.hasShard(shardMask, shard);
     }
 
     /** Records the current report and returns whether the listener has yet to see it. */
@@ -115,12 +101,9 @@ final class ReportStream {
         }
         if (report.flags().continued()) {
             // The cursor passes an event only with its last report, so a reconnection in between repeats the first.
-            return incompleteEvents.add(new EventId(report.shard(), report.origin(), position));
+            return cursors.beginEvent(new EventId(report.shard(), report.origin(), position));
         }
-        if (!incompleteEvents.isEmpty()) {
-            incompleteEvents.remove(new EventId(report.shard(), report.origin(), position));
-        }
-        cursors.advanceDelivered(report.shard(), report.origin(), position);
+        cursors.completeEvent(report.shard(), report.origin(), position);
         if (isAnswerToRequest()) {
             requests.onReport(report);
         }

@@ -2,8 +2,10 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Everything a session has received, as one immutable value. Store {@link #toString} together with the reports that it
@@ -15,14 +17,19 @@ public final class ResumeToken {
     /** The coverage of a token that no session has produced, and that therefore suits any. */
     private static final long UNBOUND = 0;
 
-    /** Starts with the reports that follow the logon. */
-    public static final ResumeToken PRESENT = new ResumeToken(UNBOUND, 0, new long[Cursors.POSITION_COUNT]);
+    /** Starts each shard's stream just after the logon; see {@code Session.getStreamStart}. */
+    public static final ResumeToken PRESENT = new ResumeToken(UNBOUND, 0, new long[Cursors.POSITION_COUNT], List.of());
 
     /** Replays the account's whole history first. */
-    public static final ResumeToken BEGINNING = new ResumeToken(UNBOUND, -1L, new long[Cursors.POSITION_COUNT]);
+    public static final ResumeToken BEGINNING =
+            new ResumeToken(UNBOUND, -1L, new long[Cursors.POSITION_COUNT], List.of());
 
-    private static final String VERSION_PREFIX = "v1.";
+    private static final String VERSION_1_PREFIX = "v1.";
+    /** Version 2 appends the incomplete events. A token without any keeps version 1, which earlier libraries read. */
+    private static final String VERSION_2_PREFIX = "v2.";
+
     private static final int ENCODED_BYTES = (1 + Cursors.POSITION_COUNT) * Long.BYTES;
+    private static final int EVENT_ID_BYTES = 2 + Long.BYTES;
 
     /** Appended, with the covered shards in hexadecimal, to the token of a session that has a {@link LeaderRoute}. */
     private static final String COVERAGE_SEPARATOR = ":";
@@ -30,29 +37,43 @@ public final class ResumeToken {
     private final long coveredShardMask;
     private final long startedShardMask;
     private final long[] positions;
+    private final List<EventId> incompleteEvents;
 
-    ResumeToken(long coveredShardMask, long startedShardMask, long[] positions) {
+    ResumeToken(long coveredShardMask, long startedShardMask, long[] positions, List<EventId> incompleteEvents) {
         this.coveredShardMask = coveredShardMask;
         this.startedShardMask = startedShardMask;
         this.positions = positions.clone();
+        this.incompleteEvents = incompleteEvents;
     }
 
     /** Reads the result of {@link #toString}. */
     public static ResumeToken parse(String text) {
-        if (!text.startsWith(VERSION_PREFIX)) {
-            throw new IllegalArgumentException("resume token does not start with '" + VERSION_PREFIX + "'");
-        }
-        String[] parts = text.substring(VERSION_PREFIX.length()).strip().split(COVERAGE_SEPARATOR, 2);
-        ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(parts[0]));
-        if (bytes.remaining() != ENCODED_BYTES) {
+        boolean hasIncompleteEvents = text.startsWith(VERSION_2_PREFIX);
+        if (!hasIncompleteEvents && !text.startsWith(VERSION_1_PREFIX)) {
             throw new IllegalArgumentException(
-                    "resume token has " + bytes.remaining() + " bytes, expected " + ENCODED_BYTES);
+                    "resume token starts with neither '" + VERSION_1_PREFIX + "' nor '" + VERSION_2_PREFIX + "'");
+        }
+        String[] parts = text.substring(VERSION_1_PREFIX.length()).strip().split(COVERAGE_SEPARATOR, 2);
+        ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(parts[0]));
+        int expectedBytes = ENCODED_BYTES + (hasIncompleteEvents ? 1 : 0);
+        int eventCount = hasIncompleteEvents && bytes.remaining() >= expectedBytes
+                ? Byte.toUnsignedInt(bytes.get(ENCODED_BYTES))
+                : 0;
+        expectedBytes += eventCount * EVENT_ID_BYTES;
+        if (bytes.remaining() != expectedBytes) {
+            throw new IllegalArgumentException(
+                    "resume token has " + bytes.remaining() + " bytes, expected " + expectedBytes);
         }
         long startedShardMask = bytes.getLong();
         long[] positions = new long[Cursors.POSITION_COUNT];
         bytes.asLongBuffer().get(positions);
+        bytes.position(expectedBytes - eventCount * EVENT_ID_BYTES);
+        List<EventId> incompleteEvents = new ArrayList<>();
+        while (bytes.hasRemaining()) {
+            incompleteEvents.add(new EventId(bytes.get(), bytes.get(), bytes.getLong()));
+        }
         long coveredShardMask = parts.length == 1 ? ALL_SHARDS : Long.parseUnsignedLong(parts[1], 16);
-        return new ResumeToken(coveredShardMask, startedShardMask, positions);
+        return new ResumeToken(coveredShardMask, startedShardMask, positions, incompleteEvents);
     }
 
     /** Returns one bit for each shard whose stream had started when this token was taken. */
@@ -65,7 +86,7 @@ public final class ResumeToken {
      * Use it if requests were sent after the token was stored: such a shard would otherwise start at the present.
      */
     public ResumeToken withUnstartedShardsReplayed() {
-        return new ResumeToken(coveredShardMask, BEGINNING.startedShardMask, positions);
+        return new ResumeToken(coveredShardMask, BEGINNING.startedShardMask, positions, incompleteEvents);
     }
 
     /**
@@ -88,15 +109,23 @@ public final class ResumeToken {
     }
 
     Cursors createCursors() {
-        return new Cursors(startedShardMask, positions.clone());
+        return new Cursors(startedShardMask, positions.clone(), incompleteEvents);
     }
 
     @Override
     public String toString() {
-        byte[] bytes = new byte[ENCODED_BYTES];
-        ByteBuffer.wrap(bytes).putLong(startedShardMask).asLongBuffer().put(positions);
-        return VERSION_PREFIX
-                + Base64.getUrlEncoder().encodeToString(bytes)
+        boolean hasIncompleteEvents = !incompleteEvents.isEmpty();
+        ByteBuffer bytes = ByteBuffer.allocate(
+                ENCODED_BYTES + (hasIncompleteEvents ? 1 + incompleteEvents.size() * EVENT_ID_BYTES : 0));
+        bytes.putLong(startedShardMask).asLongBuffer().put(positions);
+        if (hasIncompleteEvents) {
+            bytes.position(ENCODED_BYTES).put((byte) incompleteEvents.size());
+            incompleteEvents.forEach(eventId -> bytes.put((byte) eventId.shard())
+                    .put((byte) eventId.origin())
+                    .putLong(eventId.position()));
+        }
+        return (hasIncompleteEvents ? VERSION_2_PREFIX : VERSION_1_PREFIX)
+                + Base64.getUrlEncoder().encodeToString(bytes.array())
                 + (coveredShardMask == ALL_SHARDS || coveredShardMask == UNBOUND
                         ? ""
                         : COVERAGE_SEPARATOR + Long.toHexString(coveredShardMask));

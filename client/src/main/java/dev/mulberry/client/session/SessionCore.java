@@ -52,6 +52,7 @@ public final class SessionCore {
     private final PendingQueries queries;
     private final ReportStream reports;
     private final ReportWindow window;
+    private final StreamStart streamStart = new StreamStart();
     private final long connectDeadlineNanos;
 
     private SiteLinks links;
@@ -75,7 +76,7 @@ public final class SessionCore {
         this.cursors = options.getResumeToken().createCursors();
         this.requests = new PendingRequests(cursors, codecs.requests, options, listener);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
-        this.reports = new ReportStream(codecs, cursors, requests, listener, getShardMask());
+        this.reports = new ReportStream(codecs, cursors, requests, listener);
         this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
                 nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
@@ -134,6 +135,11 @@ public final class SessionCore {
         return cursors.createToken(getShardMask());
     }
 
+    /** Returns the futures for the start of the report streams. Thread-safe. */
+    public StreamStart getStreamStart() {
+        return streamStart;
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -153,6 +159,7 @@ public final class SessionCore {
             window.advanceLimit(activeLink);
         }
         long deadlineNanos = Math.min(queries.poll(nowNanos), requests.poll(links.getWriter(), nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, streamStart.poll(cursors, nowNanos));
         boolean answerExpected = !requests.isEmpty() || queries.isAnswerExpected();
         if (activeLink != null && (requests.takeAnswered() || !answerExpected)) {
             activeLink.clearAnswerDeadline();
@@ -179,7 +186,10 @@ public final class SessionCore {
             closed = true;
             links.close(/* logOut= */ cause == null);
             requests.abandonRequests(request -> true, CLOSED_DETAIL);
-            queries.failAllQueries(cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL));
+            MulberryException failure =
+                    cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL);
+            queries.failAllQueries(failure);
+            streamStart.onSessionClosed(failure);
             listener.onClosed(cause);
         }
     }
@@ -204,6 +214,8 @@ public final class SessionCore {
                 cursors.encodeSubscription(subscription, newLogon.shardCount());
                 writer.endFrame(subscription);
             }
+            long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
+            streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
             requests.onConnected(writer, subscribes);
             queries.resendQueries(writer);
             listener.onConnected(newLogon);

@@ -6,16 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LeaderRouteTest extends SessionFixture {
-    @Test
-    void dropsReportsOfOtherShardsFromANodeThatIgnoresTheSelection() {
-        startSession(OPTIONS.withLeaderRoute(new LeaderRoute(0, 1L << FakeSite.SHARD)));
-
-        site.getActive().sendReport(1, 10, report -> report.shard((short) 0));
-        site.getActive().sendFill(2, 10);
-
-        assertEvents("FILL 2");
-    }
+class LeaderRouteTest {
 
     @Test
     void storedTokenResumesOnlyTheShardsOfItsRoute() {

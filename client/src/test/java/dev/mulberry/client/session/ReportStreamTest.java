@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogPosition;
@@ -15,8 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportStreamTest extends SessionFixture {
+    private String tokenOfLastReport;
+
     @BeforeEach
     void logOn() {
         startSession(OPTIONS);
@@ -141,6 +145,26 @@ class ReportStreamTest extends SessionFixture {
     }
 
     @Test
+    void aTokenStoredBetweenTheSidesOfAFillResumesWithTheSecond() {
+        site.getActive().sendReport(1, 10, report -> report.flags().continued(true));
+        restartFromTokenOfLastReport();
+        site.getActive().sendReport(1, 10, report -> report.flags().continued(true));
+        site.getActive().sendFill(2, 10);
+
+        assertThat(site.getActive().resumeCursor.a()).isLessThan(10);
+        assertEvents("FILL 1", "closed", "FILL 2");
+        assertThat(tokenOfLastReport).startsWith("v1.");
+    }
+
+    @Test
+    void aTokenStoredWithAFillFromAnotherSiteAsksForItsConfirmation() {
+        site.getActive().sendReport(1, 3, report -> report.origin((short) 2));
+        restartFromTokenOfLastReport();
+
+        assertThat(site.getActive().unconfirmedPositions).containsExactly(3L);
+    }
+
+    @Test
     void aCancelAcceptedWithoutATimestampIsReportedOnce() {
         sendRequest(new Cancel(2, BOND, 1));
         site.getActive().sendReport(2, 0, report -> report.reportType(ReportType.CANCEL_PENDING));
@@ -176,13 +200,28 @@ class ReportStreamTest extends SessionFixture {
         assertThat(site.getActive().unconfirmedPositions).containsExactly(10L);
     }
 
-    @Test
-    void aTruncatedTokenIsRefused() {
-        String token = ResumeToken.BEGINNING.toString();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTruncatedTokenIsRefused(boolean continued) {
+        site.getActive().sendReport(1, 10, report -> report.flags().continued(continued));
+        advanceMillis(1);
+        String token = tokenOfLastReport;
 
         new Random(3)
                 .ints(200, 0, token.length() - 3)
                 .forEach(length -> assertThatThrownBy(() -> ResumeToken.parse(token.substring(0, length)))
                         .isInstanceOf(IllegalArgumentException.class));
+    }
+
+    @Override
+    public void onReport(Report report) {
+        super.onReport(report);
+        tokenOfLastReport = core.getResumeToken().toString();
+    }
+
+    private void restartFromTokenOfLastReport() {
+        advanceMillis(1);
+        core.close();
+        startSession(OPTIONS.withResumeToken(ResumeToken.parse(tokenOfLastReport)));
     }
 }

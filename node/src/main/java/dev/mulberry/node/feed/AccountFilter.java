@@ -1,9 +1,9 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.BitSet;
-import java.util.Objects;
 
 /** A set of account ids, which may include {@link ReportWriter#ALL_ACCOUNTS}. */
 final class AccountFilter {
@@ -14,7 +14,7 @@ final class AccountFilter {
         if (accountId == ReportWriter.ALL_ACCOUNTS) {
             matchesAll = included;
         } else {
-            accountIds.set(Objects.checkIndex(accountId, EngineSettings.MAX_ID + 1), included);
+            accountIds.set(MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID), included);
         }
     }
 

@@ -1,6 +1,9 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.node.feed.codec.MessageHeaderDecoder;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -9,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the messages that a {@link BatchWriter} concatenated. The caller reads each message to its end, because
- * that is where the next one starts. Decoders cannot read beyond the transport message.
+ * that is where the next one starts. Every method throws {@link MalformedFrameException}
+ * for a message that does not fit the transport message.
  */
 public final class BatchReader {
     private final UnsafeBuffer buffer = new UnsafeBuffer();
@@ -27,14 +31,18 @@ public final class BatchReader {
     public int openBatch(DirectBuffer source, int offset, int length) {
         buffer.wrap(source, offset, length);
         lastDecoder = null;
-        return header.wrap(buffer, 0).templateId();
+        readHeader(0);
+        return header.templateId();
     }
 
     /** Moves past the message that was last decoded, and returns whether another follows. */
     public boolean nextMessage() {
         int offset = Objects.requireNonNull(lastDecoder).offset() + lastDecoder.encodedLength();
-        header.wrap(buffer, offset);
-        return offset < buffer.capacity();
+        if (offset == buffer.capacity()) {
+            return false;
+        }
+        readHeader(offset);
+        return true;
     }
 
     public int getTemplateId() {
@@ -44,7 +52,29 @@ public final class BatchReader {
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
         int bodyOffset = header.offset() + MessageHeaderDecoder.ENCODED_LENGTH;
         decoder.wrap(buffer, bodyOffset, header.blockLength(), header.version());
+        MessageBounds.checkLength(decoder);
+        // A message of an earlier schema version may lack fields at the end of its block, but not a whole block.
+        int minBlockLength = header.version() < decoder.sbeSchemaVersion() ? 1 : decoder.sbeBlockLength();
+        MessageBounds.checkField("blockLength", header.blockLength(), minBlockLength, Character.MAX_VALUE);
         lastDecoder = decoder;
         return decoder;
+    }
+
+    /** Points {@code view} at the next {@code Bytes} field of the message that was last decoded, and moves past it. */
+    public void wrapNextBytes(DirectBuffer view) {
+        MessageDecoderFlyweight decoder = Objects.requireNonNull(lastDecoder);
+        int offset = decoder.limit() + Integer.BYTES;
+        int length = buffer.getInt(decoder.limit(), ByteOrder.LITTLE_ENDIAN);
+        view.wrap(
+                buffer,
+                offset,
+                MessageBounds.checkField("the length of a field", length, 0, buffer.capacity() - offset));
+        decoder.limit(offset + length);
+    }
+
+    private void readHeader(int offset) {
+        MessageBounds.checkField(
+                "the offset of a header", offset, 0, buffer.capacity() - MessageHeaderDecoder.ENCODED_LENGTH);
+        header.wrap(buffer, offset);
     }
 }

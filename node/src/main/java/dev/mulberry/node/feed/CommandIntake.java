@@ -6,7 +6,6 @@ import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Admits and proposes client commands, and attributes the engine's unlogged outcomes to them.
@@ -27,17 +26,17 @@ final class CommandIntake {
     private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
-    private final UnsafeBuffer commandBytes = new UnsafeBuffer();
+
     private final Shard shard;
 
     CommandIntake(Shard shard) {
         this.shard = shard;
     }
 
-    void submitCommand(Subscription sender, CommandDecoder command) {
+    void submitCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
         boolean refusable = command.refusable() != 0;
-        command.wrapCommand(commandBytes);
+
         if (refusable && shard.getNodeContext().isDiskNearlyFull()) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
         } else if (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {

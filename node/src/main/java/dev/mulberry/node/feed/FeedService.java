@@ -14,12 +14,14 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ public final class FeedService implements ShardService {
     private final BatchReader reader = new BatchReader();
     private final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
     private final CommandDecoder commandDecoder = new CommandDecoder();
+    private final UnsafeBuffer fieldBytes = new UnsafeBuffer();
     private final Shard shard;
     private final MergedHistory history;
     private final PageReader pageReader;
@@ -55,7 +58,7 @@ public final class FeedService implements ShardService {
     public FeedService(Shard shard) {
         this.shard = shard;
         history = new MergedHistory(shard);
-        pageReader = new PageReader(shard, history);
+        pageReader = history.getPageReader();
         intake = new CommandIntake(shard);
         disconnectTimers = new DisconnectTimers(shard, intake, openSubscriptions);
         queryServer = new QueryServer(shard, history);
@@ -70,7 +73,7 @@ public final class FeedService implements ShardService {
     public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
         try {
             dispatchMessage(source, reader.openBatch(buffer, offset, length));
-        } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
+        } catch (MalformedFrameException e) {
             LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
             Subscription subscription = subscriptionsByGateway.get(source);
             if (subscription != null) {
@@ -85,7 +88,8 @@ public final class FeedService implements ShardService {
         } else if (templateId == QueryDecoder.TEMPLATE_ID) {
             QueryDecoder query = reader.decode(new QueryDecoder());
             if (isLeaderOf(query.term())) {
-                queryServer.onQuery(source, query);
+                reader.wrapNextBytes(fieldBytes);
+                queryServer.onQuery(source, query, fieldBytes);
             }
         }
     }
@@ -204,7 +208,9 @@ public final class FeedService implements ShardService {
             switch (reader.getTemplateId()) {
                 case CommandDecoder.TEMPLATE_ID -> {
                     hasCommand = true;
-                    intake.submitCommand(subscription, reader.decode(commandDecoder));
+                    reader.decode(commandDecoder);
+                    reader.wrapNextBytes(fieldBytes);
+                    intake.submitCommand(subscription, commandDecoder, fieldBytes);
                 }
                 case ReplayRequestDecoder.TEMPLATE_ID ->
                     startReplay(subscription, reader.decode(new ReplayRequestDecoder()));
@@ -233,6 +239,8 @@ public final class FeedService implements ShardService {
         AccountFilter accounts = new AccountFilter();
         AccountFilter laggingAccounts = new AccountFilter();
         for (ReplayRequestDecoder.StreamsDecoder stream : request.streams()) {
+            MessageBounds.checkRowLength(
+                    stream.actingBlockLength(), ReplayRequestDecoder.StreamsDecoder.sbeBlockLength());
             accounts.setAccount(stream.accountId(), true);
             if (request.fromPresent() == 0 && rewindToMissedEvents(after, stream)) {
                 laggingAccounts.setAccount(stream.accountId(), true);

@@ -5,6 +5,8 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.node.feed.codec.HistoryEventsDecoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryPageEncoder;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ public final class HistoryPageFormatter {
         BatchReader reader = new BatchReader();
         reader.openBatch(historyEvents, 0, historyEvents.capacity());
         HistoryEventsDecoder input = reader.decode(new HistoryEventsDecoder());
-        MergedPage page = decodePage(input);
+        MergedPage page = decodePage(input, reader);
         frames.clear();
         HistoryPageEncoder output = frames.beginFrame(new HistoryPageEncoder());
         MergedPage formatted = page.truncate(writeEvents(output, page.events(), accountId));
@@ -59,12 +61,16 @@ public final class HistoryPageFormatter {
         return rows.resetCountToIndex();
     }
 
-    private static MergedPage decodePage(HistoryEventsDecoder input) {
+    private MergedPage decodePage(HistoryEventsDecoder input, BatchReader reader) {
         List<LoggedEvent> events = new ArrayList<>();
         for (HistoryEventsDecoder.EventsDecoder row : input.events()) {
             UnsafeBuffer bytes = new UnsafeBuffer();
-            row.wrapEvent(bytes);
-            events.add(new LoggedEvent(row.origin(), row.position(), EventCodec.readTimestamp(bytes, 0), bytes));
+            MessageBounds.checkRowLength(row.actingBlockLength(), HistoryEventsDecoder.EventsDecoder.sbeBlockLength());
+            reader.wrapNextBytes(bytes);
+            if (!EventCodec.decode(bytes, 0, bytes.capacity(), event)) {
+                throw new MalformedFrameException("malformed event of " + bytes.capacity() + " bytes");
+            }
+            events.add(new LoggedEvent(row.origin(), row.position(), event.getTimestamp(), bytes));
         }
         return new MergedPage(Reason.NONE, events, Cursor.of(input::next), input.endReached() != 0);
     }

@@ -57,7 +57,7 @@ final class HistoryPageRead {
     }
 
     private void readPage(Cursor start) {
-        PageReader pageReader = new PageReader(step.shard(), history);
+        PageReader pageReader = history.getPageReader();
         HistoryQuery filter =
                 pageReader.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
         pageReader.readPage(start, filter, stable ? frontier : Long.MAX_VALUE, page -> {

@@ -13,11 +13,13 @@ final class MergedHistory {
     private final Shard shard;
     private final StableFrontier stableFrontier;
     private final int originCount;
+    private final PageReader pageReader;
 
     MergedHistory(Shard shard) {
         this.shard = shard;
         stableFrontier = new StableFrontier(shard, this);
         originCount = shard.getNodeContext().getTopology().getSiteCount();
+        pageReader = new PageReader(shard, this);
     }
 
     int getOriginCount() {
@@ -26,6 +28,10 @@ final class MergedHistory {
 
     StableFrontier getStableFrontier() {
         return stableFrontier;
+    }
+
+    PageReader getPageReader() {
+        return pageReader;
     }
 
     OriginLog getLog(int origin) {

@@ -13,6 +13,7 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
@@ -20,7 +21,7 @@ import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
 
 /** Answers client queries. The gateway has already checked their arguments, permissions and cursors. */
 final class QueryServer {
@@ -35,7 +36,7 @@ final class QueryServer {
         this.history = history;
     }
 
-    void onQuery(int gatewayAddress, QueryDecoder query) {
+    void onQuery(int gatewayAddress, QueryDecoder query, DirectBuffer frameBytes) {
         QueryStep step = new QueryStep(
                 shard,
                 historyQueries,
@@ -43,8 +44,7 @@ final class QueryServer {
                 query.accountId(),
                 query.duplicatePosition(),
                 Cursor.of(query::continuation));
-        UnsafeBuffer frameBytes = new UnsafeBuffer();
-        query.wrapFrame(frameBytes);
+
         new FrameReader().read(frameBytes, 0, frameBytes.capacity(), frame -> dispatchQuery(step, frame));
     }
 
@@ -106,9 +106,9 @@ final class QueryServer {
     /** The continuation holds the engine's row cursor. */
     private void sendQuota(QueryStep step, QuotaQueryDecoder query) {
         List<PostingQuota> page = new ArrayList<>();
-        int nextRow = shard.getEngine()
-                .scanPostingQuotas(
-                        query.instrumentId(), (int) step.continuation().get(0), QUOTA_ROWS_PER_STEP, page);
+        int startRow =
+                MessageBounds.checkField("continuation", step.continuation().get(0), 0, Integer.MAX_VALUE - 1);
+        int nextRow = shard.getEngine().scanPostingQuotas(query.instrumentId(), startRow, QUOTA_ROWS_PER_STEP, page);
         List<PostingQuota> visible = page.stream()
                 .filter(quota -> step.maySeeAccount(quota.accountId()))
                 .toList();

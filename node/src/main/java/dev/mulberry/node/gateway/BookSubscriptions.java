@@ -10,6 +10,7 @@ import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
@@ -174,6 +175,9 @@ final class BookSubscriptions {
 
         @Override
         public void onResult(DirectBuffer frames, boolean last) {
+            refreshing = false;
+            MessageBounds.checkField(
+                    "the length of a book", frames.capacity(), CONTENT_OFFSET, Protocol.MAX_MESSAGE_BYTES);
             byte[] previous = bookFrame;
             bookFrame = new byte[frames.capacity()];
             frames.getBytes(0, bookFrame);
@@ -185,7 +189,6 @@ final class BookSubscriptions {
                     new BookDecoder().wrap(frames, BODY_OFFSET, BookDecoder.BLOCK_LENGTH, BookDecoder.SCHEMA_VERSION);
             Cursor bookCursor = Cursor.of(book::cursor);
             long nowNanos = context.getNowNanos();
-            refreshing = false;
             nextRefreshNanos = Loop.NO_DEADLINE;
             for (Subscriber subscriber : List.copyOf(subscribers)) {
                 if (nowNanos >= subscriber.dueNanos) {

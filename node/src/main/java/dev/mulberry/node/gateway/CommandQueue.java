@@ -77,8 +77,7 @@ final class CommandQueue {
     /** Takes ownership of {@code command}, and returns false if it is held. */
     boolean addCommand(PendingCommand command) {
         ReportStream stream = command.getSession().getStream(shardId);
-        boolean started = stream.state != ReportStream.State.STARTING
-                || !command.getSession().hasShard(shardId);
+        boolean started = !command.getSession().isStreamStarting(shardId);
         if (started && command.streamPosition == PendingCommand.UNKNOWN_POSITION) {
             command.streamPosition = stream.delivered.get(context.getNode().getSite());
         }

@@ -31,7 +31,6 @@ final class GatewayContext {
     private final LoopContext loop;
     private int pauseThresholdBytes;
     private long channelsToPoll;
-    private int establishedChannelCount;
 
     GatewayContext(NodeContext node, LoopContext loop) {
         this.node = node;
@@ -78,15 +77,6 @@ final class GatewayContext {
         long shardMask = channelsToPoll;
         channelsToPoll = 0;
         return shardMask;
-    }
-
-    void addEstablishedChannels(int delta) {
-        establishedChannelCount += delta;
-    }
-
-    /** Returns whether this loop reaches the leader of any shard. */
-    boolean hasEstablishedChannel() {
-        return establishedChannelCount > 0;
     }
 
     FrameWriterPool getWriterPool() {

@@ -109,7 +109,7 @@ public final class GatewayLoop implements ClientAcceptor {
                             Address.getNodeId(source),
                             reader.decode(announcement).term());
                 }
-            } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedFrameException e) {
+            } catch (MalformedFrameException e) {
                 LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
                 channel.resubscribe();
             }
@@ -142,8 +142,14 @@ public final class GatewayLoop implements ClientAcceptor {
         }
         for (; shardMask != 0; shardMask &= shardMask - 1) {
             ShardChannel channel = channels.get(Long.numberOfTrailingZeros(shardMask));
-            channelDeadlineNanos = Math.min(channelDeadlineNanos, channel.poll(nowNanos));
+            channelDeadlineNanos = Math.min(
+                    channelDeadlineNanos,
+                    channel.poll(nowNanos, /* partlyCutOff= */ !channel.isEstablished() && hasEstablishedChannel()));
         }
+    }
+
+    private boolean hasEstablishedChannel() {
+        return channels.stream().anyMatch(ShardChannel::isEstablished);
     }
 
     private void onFeedMessage(ShardChannel channel, int templateId) {
@@ -152,7 +158,8 @@ public final class GatewayLoop implements ClientAcceptor {
             case SubscriptionEndedDecoder.TEMPLATE_ID ->
                 channel.onSubscriptionEnded(
                         reader.decode(new SubscriptionEndedDecoder()).subscriptionId());
-            case QueryResultDecoder.TEMPLATE_ID -> queryRouter.onResult(reader.decode(new QueryResultDecoder()));
+            case QueryResultDecoder.TEMPLATE_ID ->
+                queryRouter.onResult(reader.decode(new QueryResultDecoder()), reader);
             default -> {
                 // A message of a newer schema version.
             }
@@ -184,8 +191,6 @@ public final class GatewayLoop implements ClientAcceptor {
                 frameReader.read(buffer, offset, length, this);
             } catch (MalformedFrameException e) {
                 session.logOut(Reason.MALFORMED_MESSAGE, String.valueOf(e.getMessage()));
-            } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-                session.logOut(Reason.MALFORMED_MESSAGE, "a message has an invalid length or value: " + e.getMessage());
             }
             if (!session.isAuthenticated()) {
                 unauthenticatedBytes += length;

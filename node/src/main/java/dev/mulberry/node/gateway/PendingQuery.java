@@ -14,6 +14,11 @@ final class PendingQuery {
 
         boolean isClosed();
 
+        /** Returns whether an answer now could precede events that the session's report stream will never deliver. */
+        default boolean isStreamStarting() {
+            return false;
+        }
+
         /**
          * Takes frames of the client protocol, which are valid only during the call. Unless {@code last} is true, the
          * receiver submits the query again for its next step.

@@ -6,6 +6,7 @@ import dev.mulberry.node.feed.HistoryPageFormatter;
 import dev.mulberry.node.feed.codec.QueryEncoder;
 import dev.mulberry.node.feed.codec.QueryResultDecoder;
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.Reason;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,9 +68,9 @@ final class QueryRouter {
         sendIfDue(step, step.startNanos);
     }
 
-    void onResult(QueryResultDecoder result) {
+    void onResult(QueryResultDecoder result, BatchReader reader) {
         UnsafeBuffer frames = new UnsafeBuffer();
-        result.wrapFrames(frames);
+        reader.wrapNextBytes(frames);
         Step step = stepsById.remove(result.stepId());
         if (step == null) {
             return;
@@ -97,7 +98,7 @@ final class QueryRouter {
                             try {
                                 DirectBuffer page = historyFormatter.formatPage(events, step.query.accountId);
                                 return () -> step.receiver.onResult(page, true);
-                            } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+                            } catch (MalformedFrameException e) {
                                 return () -> step.receiver.onFailure(
                                         new Rejection(Reason.UNAVAILABLE, "malformed page: " + e));
                             }
@@ -128,6 +129,7 @@ final class QueryRouter {
         if (!due
                 || !channel.isEstablished()
                 || !step.receiver.isReady()
+                || step.receiver.isStreamStarting()
                 || channel.getProgress().isLost(query.requiredCursor)) {
             return;
         }

@@ -3,12 +3,15 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
 import dev.mulberry.node.feed.codec.ReplayPageDecoder;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.StreamPositionsEncoder;
@@ -91,25 +94,24 @@ final class ReportDispatcher {
         }
     }
 
-    void onLiveEvent(LiveEventDecoder item) {
+    void onLiveEvent(LiveEventDecoder item, BatchReader reader) {
         int origin = item.origin();
         long position = item.position();
-        item.wrapEvent(eventBytes);
-        decodeEvent();
+        decodeEvent(reader);
         dispatchEvent(origin, position, null);
         progress.getCursor().set(origin, position);
     }
 
-    void onReplayPage(ReplayPageDecoder page) {
+    void onReplayPage(ReplayPageDecoder page, BatchReader reader) {
         List<ReportStream> group = replays.takeGroup(page.replayId());
         Cursor next = Cursor.of(page::next);
         Reason failure = Reason.get(page.reason());
         boolean live = page.live() != 0;
         ReplayPageDecoder.EventsDecoder events = page.events();
+        MessageBounds.checkRowLength(events.actingBlockLength(), ReplayPageDecoder.EventsDecoder.sbeBlockLength());
         Set<ReportStream> recipients = events.count() == 0 ? Set.of() : new HashSet<>(group);
         for (ReplayPageDecoder.EventsDecoder item : events) {
-            item.wrapEvent(eventBytes);
-            decodeEvent();
+            decodeEvent(reader);
             dispatchEvent(item.origin(), item.position(), recipients);
         }
         for (ReportStream stream : group) {
@@ -147,9 +149,10 @@ final class ReportDispatcher {
         }
     }
 
-    private void decodeEvent() {
+    private void decodeEvent(BatchReader reader) {
+        reader.wrapNextBytes(eventBytes);
         if (!EventCodec.decode(eventBytes, 0, eventBytes.capacity(), event)) {
-            throw new IllegalArgumentException("malformed event of " + eventBytes.capacity() + " bytes");
+            throw new MalformedFrameException("malformed event of " + eventBytes.capacity() + " bytes");
         }
     }
 

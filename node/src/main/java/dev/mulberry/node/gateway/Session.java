@@ -181,6 +181,10 @@ final class Session {
         return streams[shardId];
     }
 
+    boolean isStreamStarting(int shardId) {
+        return isSubscribed() && hasShard(shardId) && streams[shardId].state == ReportStream.State.STARTING;
+    }
+
     int getReportAccountId() {
         return reportAccountId;
     }

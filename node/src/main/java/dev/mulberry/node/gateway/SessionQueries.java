@@ -122,6 +122,11 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         }
 
         @Override
+        public boolean isStreamStarting() {
+            return session.isStreamStarting(query.shardId);
+        }
+
+        @Override
         public void onResult(DirectBuffer frames, boolean last) {
             session.getOutput().appendFrames(frames, 0, frames.capacity());
             if (query.duplicatePosition != 0 && !session.isClosed()) {

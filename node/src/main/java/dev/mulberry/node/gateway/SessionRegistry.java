@@ -14,6 +14,7 @@ import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.SelectShardsDecoder;
@@ -192,6 +193,8 @@ final class SessionRegistry {
     private void startStreams(Session session, int accountId, SubscribeReportsDecoder request) {
         Map<Integer, Cursor> cursorsByShard = new HashMap<>();
         for (SubscribeReportsDecoder.CursorsDecoder entry : request.cursors()) {
+            MessageBounds.checkRowLength(
+                    entry.actingBlockLength(), SubscribeReportsDecoder.CursorsDecoder.sbeBlockLength());
             Cursor cursor = Cursor.of(entry::cursor);
             checkEntry(entry.shard(), 0, cursor.hasNegativePosition());
             cursorsByShard.put((int) entry.shard(), cursor);
@@ -199,6 +202,8 @@ final class SessionRegistry {
         Cursor[] unconfirmedByShard = new Cursor[channels.size()];
         Arrays.setAll(unconfirmedByShard, _ -> new Cursor());
         for (SubscribeReportsDecoder.UnconfirmedDecoder entry : request.unconfirmed()) {
+            MessageBounds.checkRowLength(
+                    entry.actingBlockLength(), SubscribeReportsDecoder.UnconfirmedDecoder.sbeBlockLength());
             checkEntry(entry.shard(), entry.origin(), entry.position() < 0);
             unconfirmedByShard[entry.shard()].set(entry.origin(), entry.position());
         }

@@ -17,6 +17,7 @@ import dev.mulberry.node.feed.codec.RequestBatchEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
 
@@ -153,7 +154,7 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
-            context.addEstablishedChannels(1);
+
             context.getSubscribedSessions().forEach(this::writePresence);
         }
         while (reader.nextMessage()) {
@@ -166,12 +167,13 @@ final class ShardChannel {
         context.requestChannelPoll(shardId);
     }
 
-    long poll(long nowNanos) {
+    /** @param partlyCutOff whether the loop reaches the leader of another shard, but not of this one */
+    long poll(long nowNanos, boolean partlyCutOff) {
 
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
-        commands.expireCommands(nowNanos, /* partlyCutOff= */ !isEstablished() && context.hasEstablishedChannel());
+        commands.expireCommands(nowNanos, partlyCutOff);
         if (isEstablished()) {
             reports.getReplays().writeRequests(batch);
             commands.writeCommands(batch);
@@ -194,7 +196,7 @@ final class ShardChannel {
     void resubscribe() {
         if (isEstablished()) {
             context.getCounter("gateway_resubscriptions").increment();
-            context.addEstablishedChannels(-1);
+
             commands.requeueInFlight();
             reports.getReplays().clear();
             context.getSubscribedSessions().forEach(session -> reports.pauseStream(session.getStream(shardId)));
@@ -210,8 +212,8 @@ final class ShardChannel {
 
     private void readItem(BatchReader reader) {
         switch (reader.getTemplateId()) {
-            case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(eventDecoder));
-            case ReplayPageDecoder.TEMPLATE_ID -> reports.onReplayPage(reader.decode(new ReplayPageDecoder()));
+            case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(eventDecoder), reader);
+            case ReplayPageDecoder.TEMPLATE_ID -> reports.onReplayPage(reader.decode(new ReplayPageDecoder()), reader);
             case CommandRefusedDecoder.TEMPLATE_ID ->
                 commands.onRefused(reader.decode(refusedDecoder).commandNumber(), Reason.get(refusedDecoder.reason()));
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
@@ -223,7 +225,7 @@ final class ShardChannel {
                 commands.onCancelDeferred(deferred.commandNumber(), deferred.targetRequestId());
             }
             case ClosedLogDecoder.TEMPLATE_ID -> onLogClosed(reader.decode(new ClosedLogDecoder()));
-            default -> throw new IllegalArgumentException("unknown feed item " + reader.getTemplateId());
+            default -> throw new MalformedFrameException("unknown feed item " + reader.getTemplateId());
         }
     }
 

@@ -17,7 +17,7 @@ final class SubscriberTable {
     /** Returns an array that must not be modified. */
     Session[] getSessions(int accountId) {
         int slot = getSlot(accountId);
-        return slot < sessionsBySlot.length ? sessionsBySlot[slot] : NO_SESSIONS;
+        return slot >= 0 && slot < sessionsBySlot.length ? sessionsBySlot[slot] : NO_SESSIONS;
     }
 
     void addSession(Session session) {

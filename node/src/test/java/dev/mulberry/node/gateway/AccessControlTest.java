@@ -4,9 +4,12 @@ import static dev.mulberry.node.gateway.FakeVenue.SECRET;
 import static dev.mulberry.protocol.ReportType.FILL;
 import static dev.mulberry.protocol.ReportType.POSTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.protocol.AmendEncoder;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.DigestQueryEncoder;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,10 +172,12 @@ class AccessControlTest extends VenueFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void stopsNoLoopOnFuzzedFeedMessages(boolean towardLeader) {
-        SplittableRandom random = new SplittableRandom(1);
-        UnaryOperator<byte[]> fuzzer = bytes -> random.nextInt(8) == 0 ? mutateBytes(bytes, random) : bytes;
+    @ValueSource(ints = {0, 1, 10, 182, 352, 462, 496})
+    void tradesAfterFuzzedFeedMessages(int seed) {
+        boolean towardLeader = seed % 2 == 0;
+        SplittableRandom random = new SplittableRandom(1 + seed / 2);
+        UnaryOperator<byte[]> fuzzer =
+                bytes -> isFeedMessage(bytes) && random.nextInt(8) == 0 ? mutateBytes(bytes, random) : bytes;
         venue.leaderInputFilter = towardLeader ? fuzzer : UnaryOperator.identity();
         venue.gatewayInputFilter = towardLeader ? UnaryOperator.identity() : fuzzer;
         for (int round = 0; round < 200; round++) {
@@ -182,6 +189,40 @@ class AccessControlTest extends VenueFixture {
             venue.runMillis(10);
             client.disconnect();
         }
+
+        venue.leaderInputFilter = UnaryOperator.identity();
+        venue.gatewayInputFilter = UnaryOperator.identity();
+        // A mutated subscription id is well-formed, and makes a leader refuse the lower ids that follow it.
+        IntStream.range(0, FakeVenue.SHARD_COUNT)
+                .forEach(shardId -> venue.getLeader(FakeVenue.SITE_A, shardId).electLeader());
+        venue.runMillis(100);
+        FakeClient newDealer = venue.connect("a1", "dealer-1");
+        FakeClient newTrader = venue.connect("a1", "trader-2");
+        newDealer.post(100, 1, 300);
+        venue.runMillis(10);
+        newTrader.buy(1, 1, 1);
+        venue.runMillis(10);
+        assertThat(newTrader.getReportTypes()).containsExactly(FILL);
+        assertThat(newDealer.getReportTypes()).containsExactly(POSTED, FILL);
+    }
+
+    @Test
+    void doesNotBlameTheSenderForAnExceptionInAHandler() {
+        IllegalArgumentException bug = new IllegalArgumentException("planted");
+        UnaryOperator<byte[]> failingTransport = _ -> {
+            throw bug;
+        };
+        trader.queryBook(0, 0);
+        venue.gatewayInputFilter = failingTransport;
+        assertThatThrownBy(venue::forwardRequests).as("at the leader").isSameAs(bug);
+
+        venue.leaderInputFilter = failingTransport;
+        assertThatThrownBy(() -> trader.queryBook(0, 0)).as("at the gateway").isSameAs(bug);
+        assertThat(trader.reasons).isEmpty();
+    }
+
+    private static boolean isFeedMessage(byte[] bytes) {
+        return MessageHeaders.getSchemaId(new UnsafeBuffer(bytes), 0, bytes.length) == FeedBatchDecoder.SCHEMA_ID;
     }
 
     private static byte[] mutateBytes(byte[] bytes, SplittableRandom random) {

@@ -21,6 +21,7 @@ import dev.mulberry.protocol.QuotaQueryEncoder;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestStatusDecoder;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.UnsubscribeEncoder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -260,5 +261,16 @@ class QueryTest extends VenueFixture {
                     .getFirst();
         }
         return rows;
+    }
+
+    @Test
+    void answersAReadOnlyAfterTheStreamOfItsShardHasStarted() {
+        FakeClient client =
+                venue.openConnection("a1").logOn("dealer-1", FakeVenue.SECRET).subscribe(0, false);
+        client.queryBook(0, 0);
+        venue.runMillis(20);
+
+        assertThat(client.getTemplateIds())
+                .containsSubsequence(StreamPositionsDecoder.TEMPLATE_ID, BookDecoder.TEMPLATE_ID);
     }
 }
