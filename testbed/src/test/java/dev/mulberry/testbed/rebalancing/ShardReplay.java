@@ -48,12 +48,24 @@ final class ShardReplay {
             IntStream.range(0, MAX_SITE_COUNT).mapToObj(Site::new).toList();
     private final ReplayTotals totals;
     private final ObjLongConsumer<EntryWriter> entryObserver;
+    private int rulesVersion = EntryWriter.MAX_RULES_VERSION;
     private long nowMillis = -SET_UP_MILLIS;
 
     /** Creates a replay that passes each entry of site a, with its time in milliseconds, to {@code entryObserver}. */
     ShardReplay(ReplayTotals totals, ObjLongConsumer<EntryWriter> entryObserver) {
         this.entryObserver = entryObserver;
         this.totals = totals;
+    }
+
+    void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
+    }
+
+    /** Returns the sum of the three origin logs' running hashes. */
+    long computeDigest() {
+        return sites.stream()
+                .mapToLong(site -> site.engine.getRunningHash(site.site))
+                .sum();
     }
 
     void run(List<Request> requests, PolicySettings policy, long durationMillis) {
@@ -153,6 +165,7 @@ final class ShardReplay {
             if (entry.hasCommands() || engine.getNextDeadlineNanos() <= shardTimeNanos) {
                 entry.writeHeader(
                         START_WALL_NANOS + shardTimeNanos + (site - 1) * 300L * MILLISECOND, shardTimeNanos, true);
+                entry.setRulesVersion(rulesVersion);
                 engine.apply(entry.getBuffer(), 0, entry.getLength());
                 if (site == 0) {
                     entryObserver.accept(entry, nowMillis);

@@ -1,0 +1,283 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.AMEND;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.CANCEL;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.CONFIRMATION;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.DISABLE_ACCOUNT;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.DISCONNECT_TIMEOUT;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.EARLY_CANCEL;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.FENCE_VOTE;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.HALT;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.JOIN_SITE;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.MASS_CANCEL;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.ORDER;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.POLICY;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.POST;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.RETIRE_SITE;
+import static dev.mulberry.engine.ReleasedEntryEncoder.Command.SITE_CONTACT;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.state.KeyHash;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Seeded command logs for three sites under rules versions 1 to 3, with faults, damaged commands and equal ids at two
+ * sites. Release 0.4.0 computed the expected digests from this class, so any change to the commands invalidates them.
+ */
+final class ReleasedRulesRun {
+    static final int STEP_COUNT = 1500;
+
+    private static final int SITE_COUNT = 3;
+    private static final int ACCOUNT_COUNT = 4;
+    private static final long MILLISECOND = 1_000_000;
+    private static final long START_WALL_NANOS = 1_800_000_000_000_000_000L;
+
+    private record Target(int accountId, long requestId, int instrumentId) {}
+
+    final Set<EventType> eventTypes = EnumSet.noneOf(EventType.class);
+    final Site[] sites = new Site[SITE_COUNT];
+
+    private final ReleasedEntryEncoder entry = new ReleasedEntryEncoder();
+    private final List<Target> targets = new ArrayList<>(List.of(new Target(0, 1, 0)));
+    private final Random random;
+    private final int rulesVersion;
+    private final int instrumentCount;
+    private final int priceCount;
+    private final int maxRequestsPerEntry;
+    private final int postPercent;
+    private final int minimumPercent;
+    private final int damagedPercent;
+    private final int requestCapacity;
+    private final int maxQuantity;
+    private final int maxClockOffsetMillis;
+    private final int retirementStep;
+    private final long[] policy;
+    private int step;
+    private long nowNanos;
+    private long lastRequestId = 1;
+    private long digest;
+
+    /** One engine, and its copies of the three origin logs. */
+    final class Site implements EngineListener {
+        ShardEngine engine;
+
+        private final List<List<byte[]>> events = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        private final List<List<Long>> hashes = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        private final long clockOffsetNanos = random.nextInt(maxClockOffsetMillis + 1) * MILLISECOND;
+        private final int incarnation;
+        private int healStep;
+
+        Site(int site, int incarnation) {
+            this.incarnation = incarnation;
+            engine = new ShardEngine(
+                    new EngineSettings(site, SITE_COUNT, 8, requestCapacity, 1000 * MILLISECOND, 2000), this);
+            hashes.forEach(log -> log.add(engine.getRunningHash(0)));
+            if (incarnation > 0) {
+                entry.addCommand(JOIN_SITE, site, incarnation);
+            }
+            entry.addCommand(POLICY, policy);
+            applyEntry(this);
+        }
+
+        @Override
+        public void onEvent(int origin, long index, long runningHash, Event event) {
+            byte[] bytes = new byte[event.getLength()];
+            event.getBuffer().getBytes(event.getOffset(), bytes);
+            events.get(origin).add(bytes);
+            hashes.get(origin).add(runningHash);
+            eventTypes.add(event.getType());
+            digest = KeyHash.combine(digest, runningHash + step);
+        }
+    }
+
+    ReleasedRulesRun(long seed) {
+        random = new Random(KeyHash.combine(seed, 1));
+        rulesVersion = pickValue(1, 2, 3, 3, 3, 3);
+        instrumentCount = pickValue(1, 2, 30);
+        priceCount = pickValue(1, 3, 60);
+        maxRequestsPerEntry = pickValue(1, 1, 3, 20);
+        postPercent = pickValue(3, 20, 45);
+        minimumPercent = pickValue(0, 0, 5, 40);
+        damagedPercent = pickValue(0, 0, 20);
+        requestCapacity = pickValue(64, 4096, 1 << 16);
+        maxQuantity = pickValue(60, 3000);
+        maxClockOffsetMillis = pickValue(0, 600);
+        retirementStep = random.nextInt(2 * STEP_COUNT);
+        policy = new long[] {0, pickValue(0, 1, 2, 3, 3, 3), 0, pickValue(0, 33, 70, 99), pickValue(10, 150, 1000)};
+        Arrays.setAll(sites, site -> new Site(site, 0));
+    }
+
+    /** Prints the digests of seeds 1 to {@code arguments[0]}, for the engine on the class path. */
+    public static void main(String[] arguments) {
+        LongStream.rangeClosed(1, Long.parseLong(arguments[0]))
+                .forEach(seed -> System.out.println(new ReleasedRulesRun(seed).runUntil(STEP_COUNT)));
+    }
+
+    /** Returns a digest of every event that any site has applied, and of the entry in which it did. */
+    String runUntil(int endStep) {
+        for (; step < endStep; step++) {
+            nowNanos += pickValue(0, 0, 1, 5, 20) * MILLISECOND;
+            int lostSite = retirementStep % SITE_COUNT;
+            int site = random.nextInt(SITE_COUNT);
+            if (step == retirementStep) {
+                entry.addCommand(RETIRE_SITE, lostSite, 0);
+                site = (lostSite + 1) % SITE_COUNT;
+            } else if (step == retirementStep + 300) {
+                sites[lostSite] = new Site(lostSite, 1);
+                entry.addCommand(JOIN_SITE, lostSite, 1);
+                site = (lostSite + 2) % SITE_COUNT;
+            }
+            addImports(site);
+            for (int count = random.nextInt(maxRequestsPerEntry + 1); count > 0; count--) {
+                addRequest();
+            }
+            addControlCommand(site);
+            applyEntry(sites[site]);
+        }
+        return "%016x".formatted(digest);
+    }
+
+    private void applyEntry(Site site) {
+        long wallNanos = START_WALL_NANOS + nowNanos + site.clockOffsetNanos;
+        entry.applyTo(site.engine, rulesVersion, !hasChance(2), wallNanos, nowNanos, !hasChance(1));
+    }
+
+    private void addImports(int site) {
+        for (int count = random.nextInt(4); count > 0; count--) {
+            int sourceSite = pickPeer(site);
+            Site source = sites[sourceSite];
+            int origin = hasChance(70) ? sourceSite : random.nextInt(SITE_COUNT);
+            int startIndex = (int) Math.max(0, sites[site].engine.getLastIndex(origin) - pickValue(0, 0, 2));
+            int endIndex = Math.min(startIndex + 2000, source.events.get(origin).size() - pickValue(0, 0, 3));
+            if (startIndex < endIndex && step >= Math.max(source.healStep, sites[site].healStep)) {
+                ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+                source.events.get(origin).subList(startIndex, endIndex).forEach(bytes::writeBytes);
+                List<Long> hashes = source.hashes.get(origin);
+                entry.addImport(
+                        bytes.toByteArray(),
+                        origin,
+                        sourceSite,
+                        source.incarnation,
+                        startIndex + 1L,
+                        hashes.get(startIndex),
+                        hashes.get(endIndex));
+            }
+        }
+    }
+
+    private void addRequest() {
+        int kind = random.nextInt(100);
+        Target target = pickTarget();
+        long requestId = ++lastRequestId;
+        if (kind < 65) {
+            // A reused id reaches a second site before the first one's event does.
+            Target name = hasChance(8)
+                    ? targets.getLast()
+                    : new Target(random.nextInt(ACCOUNT_COUNT), requestId, random.nextInt(instrumentCount));
+            addPostOrOrder(name, kind < postPercent);
+        } else if (kind < 90) {
+            long price = hasChance(30) ? 0 : pickPrice();
+            long quantity = hasChance(60) ? 0 : 1 + random.nextInt(maxQuantity);
+            entry.addCommand(
+                    AMEND, target.accountId(), requestId, target.instrumentId(), target.requestId(), price, quantity);
+        } else if (kind < 99 || random.nextInt(4 * maxRequestsPerEntry) > 0) {
+            entry.addCommand(
+                    hasChance(90) ? CANCEL : EARLY_CANCEL,
+                    target.accountId(),
+                    requestId,
+                    target.instrumentId(),
+                    target.requestId());
+        } else {
+            entry.addCommand(
+                    MASS_CANCEL,
+                    target.accountId(),
+                    hasChance(80) ? requestId : Long.MAX_VALUE,
+                    pickValue(-1, target.instrumentId()));
+        }
+        if (hasChance(damagedPercent)) {
+            entry.damageLastCommand(random);
+        }
+    }
+
+    private void addPostOrOrder(Target name, boolean isPost) {
+        int side = random.nextInt(2);
+        int quantity = 1 + random.nextInt(isPost || hasChance(5) ? maxQuantity : 60);
+        int minQuantity = hasChance(minimumPercent) ? 1 + random.nextInt(quantity) : 0;
+        int timeInForce = pickValue(0, 0, 1, 2, 2);
+        if (isPost) {
+            entry.addCommand(
+                    POST,
+                    name.accountId(),
+                    name.requestId(),
+                    name.instrumentId(),
+                    side,
+                    pickPrice(),
+                    quantity,
+                    minQuantity,
+                    pickValue(0, 0, 0, 100));
+        } else {
+            entry.addCommand(
+                    ORDER,
+                    name.accountId(),
+                    name.requestId(),
+                    name.instrumentId(),
+                    side,
+                    timeInForce,
+                    pickPrice(),
+                    quantity,
+                    minQuantity,
+                    pickValue(0, 50, 250));
+        }
+        if (isPost || hasChance(30)) {
+            targets.add(name);
+        }
+    }
+
+    private void addControlCommand(int site) {
+        int peer = pickPeer(site);
+        boolean reachable = step >= Math.max(sites[peer].healStep, sites[site].healStep);
+        switch (random.nextInt(40)) {
+            case 0, 1, 2, 3, 4, 5, 6, 7 ->
+                entry.addCommand(SITE_CONTACT, peer, reachable ? 1 : 0, pickValue(0, 20, 70) * MILLISECOND, 0);
+            case 8, 9, 10, 11 -> {
+                if (!reachable || hasChance(5)) {
+                    entry.addCommand(FENCE_VOTE, peer);
+                }
+            }
+            case 12 -> sites[site].healStep = step + pickValue(0, 0, 0, 10, 150);
+            case 13 -> entry.addCommand(HALT, 0, pickValue(-1, 0), hasChance(10) ? 1 : 0);
+            case 14 -> entry.addCommand(DISABLE_ACCOUNT, 0, 1, hasChance(15) ? 1 : 0);
+            case 15 -> entry.addCommand(DISCONNECT_TIMEOUT, random.nextInt(ACCOUNT_COUNT), pickValue(0, 500));
+            case 16, 17 -> entry.addCommand(CONFIRMATION, sites[peer].engine.getLastIndex(site));
+            default -> {}
+        }
+    }
+
+    private Target pickTarget() {
+        return targets.get(targets.size() - 1 - random.nextInt(Math.min(targets.size(), pickValue(10, 10, 1000))));
+    }
+
+    private long pickPrice() {
+        return 100L + random.nextInt(priceCount);
+    }
+
+    private int pickPeer(int site) {
+        return (site + 1 + random.nextInt(2)) % SITE_COUNT;
+    }
+
+    private int pickValue(int... values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    private boolean hasChance(int percent) {
+        return random.nextInt(100) < percent;
+    }
+}
