@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.control.codec" id="8"
-                   version="1" byteOrder="littleEndian"
+                   version="2" byteOrder="littleEndian"
                    description="Changes to reference data, their exchange, and operator commands between nodes">
   <types>
     <composite name="messageHeader">
@@ -25,10 +25,12 @@
       <validValue name="VENUE_HALT">0</validValue>
       <validValue name="INSTRUMENT_HALT">1</validValue>
       <validValue name="ACCOUNT_DISABLE">2</validValue>
+      <validValue name="INSTRUMENT_DELISTING" description="Never removed">3</validValue>
     </enum>
   </types>
 
-  <!-- Changes. In a Raft entry, a snapshot or a ChangeBatch, each follows its random int64 id. -->
+  <!-- Changes. In a Raft entry, a snapshot or a ChangeBatch, each follows its random int64 id.
+       From version 2, the record Attribution follows each. -->
 
   <sbe:message name="FoundSite" id="1" description="A control group's first change; its id names the installation">
     <field name="site" id="1" type="uint8"/>
@@ -86,6 +88,15 @@
 
   <sbe:message name="CompleteCommand" id="10" description="Follows a command's changes; its id is the commandId"/>
 
+  <sbe:message name="DefineInstrumentRules" id="11" sinceVersion="2" description="Takes effect with PublishDefinitions">
+    <group name="instruments" id="1">
+      <field name="instrumentId" id="2" type="int32"/>
+      <field name="lotSize" id="3" type="int32"/>
+      <field name="tickSize" id="4" type="int64"/>
+      <field name="minQuantity" id="5" type="int64"/>
+    </group>
+  </sbe:message>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">
@@ -118,6 +129,7 @@
   <sbe:message name="CommandCall" id="30">
     <field name="callId" id="1" type="int64"/>
     <field name="commandId" id="4" type="int64" description="The same on every route that the command takes"/>
+    <field name="operatorId" id="5" type="int32" sinceVersion="2" description="The account that sent it; negative if unknown"/>
     <data name="commandName" id="2" type="varText"/>
     <data name="body" id="3" type="varBytes"/>
   </sbe:message>

@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             InstrumentsCommand.class,
             AccountsCommand.class,
+            ChangesCommand.class,
             VenueCommands.HaltCommand.class,
             VenueCommands.ResumeCommand.class,
             VenueCommands.PolicyCommand.class,

@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -11,7 +12,7 @@ import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One immutable, encoded change to reference data: a random id that is unique in the cluster, and one SBE message. */
+/** One immutable, encoded change to reference data: a random id that is unique in the cluster, one SBE message and an {@link Attribution}. */
 final class Change {
     static final int MESSAGE_OFFSET = Long.BYTES;
 
@@ -30,6 +31,12 @@ final class Change {
         return new ControlMessage(buffer, MESSAGE_OFFSET, buffer.capacity() - MESSAGE_OFFSET);
     }
 
+    Attribution getAttribution() {
+        return new MessageHeaderDecoder().wrap(buffer, MESSAGE_OFFSET).version() < Attribution.FIRST_SCHEMA_VERSION
+                ? Attribution.NONE
+                : Attribution.decodeTrailer(buffer.byteArray());
+    }
+
     /** Returns false if only a newer release knows the change's kind or a value in it. Kinds are numbered consecutively. */
     boolean isSupported() {
         ControlMessage message = getMessage();
@@ -37,6 +44,7 @@ final class Change {
             case AddRestrictionDecoder.TEMPLATE_ID ->
                 message.decode(new AddRestrictionDecoder()).kind().value() != RestrictionKind.SBE_UNKNOWN.value();
             case DefineAccountsDecoder.TEMPLATE_ID -> hasKnownRoles(message.decode(new DefineAccountsDecoder()));
+            case DefineInstrumentRulesDecoder.TEMPLATE_ID -> true;
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 yield PolicyKeys.isReadable(setting.key(), setting.value());

@@ -5,6 +5,7 @@ import dev.mulberry.node.control.codec.AddRestrictionEncoder;
 import dev.mulberry.node.control.codec.CompleteCommandEncoder;
 import dev.mulberry.node.control.codec.CompleteInstallationEncoder;
 import dev.mulberry.node.control.codec.DefineAccountsEncoder;
+import dev.mulberry.node.control.codec.DefineInstrumentRulesEncoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsEncoder;
 import dev.mulberry.node.control.codec.FoundSiteEncoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsEncoder;
@@ -12,10 +13,12 @@ import dev.mulberry.node.control.codec.PutSettingEncoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionEncoder;
 import dev.mulberry.node.control.codec.SetSiteStateEncoder;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,6 +36,7 @@ public final class ChangeSet {
     private final RandomGenerator random;
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
     private final List<Change> changes = new ArrayList<>();
+    private Attribution attribution = Attribution.NONE;
 
     ChangeSet(ReferenceState state, RandomGenerator random) {
         this.state = state;
@@ -53,6 +57,11 @@ public final class ChangeSet {
 
     List<Change> getChanges() {
         return changes;
+    }
+
+    /** Records the operator in the changes that follow. */
+    void setAuthor(int operatorId, long wallNanos, int site) {
+        attribution = new Attribution(state.getLog().getHead().count(), operatorId, wallNanos, site);
     }
 
     void foundSite(int site) {
@@ -77,6 +86,21 @@ public final class ChangeSet {
                     .instrumentId(instrument.id())
                     .shard((short) instrument.shard())
                     .symbol(instrument.symbol()));
+            endChange(encoder);
+        }
+    }
+
+    void defineInstrumentRules(Map<Integer, InstrumentRules> rulesByInstrumentId) {
+        for (List<Map.Entry<Integer, InstrumentRules>> batch : rulesByInstrumentId.entrySet().stream()
+                .gather(Gatherers.windowFixed(INSTRUMENTS_PER_CHANGE))
+                .toList()) {
+            DefineInstrumentRulesEncoder encoder = beginChange(new DefineInstrumentRulesEncoder());
+            DefineInstrumentRulesEncoder.InstrumentsEncoder rows = encoder.instrumentsCount(batch.size());
+            batch.forEach(entry -> rows.next()
+                    .instrumentId(entry.getKey())
+                    .lotSize(entry.getValue().lotSize())
+                    .tickSize(entry.getValue().tickSize())
+                    .minQuantity(entry.getValue().minQuantity()));
             endChange(encoder);
         }
     }
@@ -143,6 +167,10 @@ public final class ChangeSet {
     }
 
     private void endChange(MessageEncoderFlyweight encoder) {
-        changes.add(new Change(Arrays.copyOf(buffer.byteArray(), encoder.offset() + encoder.encodedLength())));
+        byte[] bytes = Arrays.copyOf(
+                buffer.byteArray(), encoder.offset() + encoder.encodedLength() + Attribution.ENCODED_BYTES);
+        attribution = attribution.withNextSequence();
+        attribution.encodeTrailer(bytes);
+        changes.add(new Change(bytes));
     }
 }

@@ -34,9 +34,9 @@ final class CommandServer {
     private static final int MAX_RUNNING_COUNT = 256;
     private static final int RETAINED_RESULT_COUNT = 256;
 
-    /** An {@link OperatorCommand} that also receives the {@link Invocation#commandId}. */
+    /** An {@link OperatorCommand} that also receives the {@link Invocation}. */
     interface Handler {
-        CompletableFuture<?> execute(long commandId, List<Arguments> rows);
+        CompletableFuture<?> execute(Invocation invocation, List<Arguments> rows);
     }
 
     private record Registration(Scope scope, Handler command) {}
@@ -70,7 +70,8 @@ final class CommandServer {
     void onCall(int source, CommandCallDecoder call) {
         long callId = call.callId();
         String name = call.commandName();
-        Invocation invocation = new Invocation(call.commandId(), name, ControlMessage.copyField(call::wrapBody));
+        Invocation invocation =
+                new Invocation(call.commandId(), call.operatorId(), name, ControlMessage.copyField(call::wrapBody));
         Registration registration = registrationsByName.get(name);
         RunningCall finished = finishedCallsById.get(callId);
         if (runningCallsById.containsKey(callId)) {
@@ -131,7 +132,7 @@ final class CommandServer {
                 ? List.of(new Arguments(List.of()))
                 : CommandBody.decodeRows(body).stream().map(Arguments::new).toList();
         try {
-            return registration.command().execute(invocation.commandId(), rows).thenApply(ControlJson::encodeValue);
+            return registration.command().execute(invocation, rows).thenApply(ControlJson::encodeValue);
         } catch (CommandException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -82,7 +82,16 @@ public final class ControlLoop implements Loop {
         status.addProblemSource(() -> exchange.isUpgradeRequired()
                 ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
                 : List.of());
+        registerCommand(
+                "changes.list",
+                Scope.NODE,
+                rows -> ChangePage.readPage(
+                        loop,
+                        state.getLog(),
+                        node.getReferenceData(),
+                        rows.getFirst().getNumber(0, "first index", Integer.MAX_VALUE, 0)));
         AccountCommands.registerCommands(this, node);
+        InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
     }
 
@@ -104,6 +113,12 @@ public final class ControlLoop implements Loop {
         server.registerCommand(name, scope, (_, rows) -> command.execute(rows));
     }
 
+    /** Registers a command that receives its operator's account id, to pass to {@link #commitEdit}. */
+    public void registerAttributedCommand(
+            String name, Scope scope, BiFunction<Integer, List<Arguments>, CompletableFuture<?>> command) {
+        server.registerCommand(name, scope, (invocation, rows) -> command.apply(invocation.operatorId(), rows));
+    }
+
     /** Adds a value to this node's status. {@code section} runs on this loop, and its result is sent as JSON. */
     public void addStatusSection(String name, Supplier<?> section) {
         status.addSection(name, section);
@@ -120,6 +135,7 @@ public final class ControlLoop implements Loop {
                         () -> nodeId,
                         new Invocation(
                                 loop.getRandom().nextLong(),
+                                Invocation.NO_OPERATOR,
                                 command,
                                 CommandBody.encodeRows(List.of(List.of(arguments)))),
                         timeout)
@@ -132,9 +148,12 @@ public final class ControlLoop implements Loop {
      *
      * @param edit validates against {@link ChangeSet#getData}, records its changes, and returns a summary for the operator
      */
-    public CompletableFuture<ChangeResult> commitEdit(Scope scope, Function<ChangeSet, String> edit) {
+    public CompletableFuture<ChangeResult> commitEdit(Scope scope, int operatorId, Function<ChangeSet, String> edit) {
         CompletableFuture<String> summary = new CompletableFuture<>();
-        return writer.commitEdit(scope == Scope.WRITER, changes -> summary.complete(edit.apply(changes)))
+        return writer.commitEdit(scope == Scope.WRITER, changes -> {
+                    changes.setAuthor(operatorId, loop.getTimeSource().getWallNanos(), node.getSite());
+                    summary.complete(edit.apply(changes));
+                })
                 .thenCompose(changeId -> callAllNodes(PROPAGATION_TIMEOUT, AWAIT_COMMAND, changeId.toString()))
                 .thenApply(results -> new ChangeResult(summary.join(), listSilentNodes(results)));
     }
@@ -147,12 +166,12 @@ public final class ControlLoop implements Loop {
         server.registerCommand(
                 name,
                 scope,
-                (commandId, rows) -> commitEdit(scope, changes -> {
-                    if (state.getLog().containsChange(commandId)) {
+                (invocation, rows) -> commitEdit(scope, invocation.operatorId(), changes -> {
+                    if (state.getLog().containsChange(invocation.commandId())) {
                         return name + " was applied before the command was resent";
                     }
                     String summary = edit.apply(rows, changes);
-                    changes.completeCommand(commandId);
+                    changes.completeCommand(invocation.commandId());
                     return summary;
                 }));
     }

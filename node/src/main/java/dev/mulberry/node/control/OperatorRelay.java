@@ -62,8 +62,8 @@ public final class OperatorRelay implements LoopService {
 
     /** Runs a client's command through this node's control loop. The caller has checked that the client is an operator. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
-    public void submitCommand(long commandId, String command, byte[] body, Callback callback) {
-        callCommand(node::getNodeId, new Invocation(commandId, command, body), SUBMIT_TIMEOUT)
+    public void submitCommand(long commandId, int operatorId, String command, byte[] body, Callback callback) {
+        callCommand(node::getNodeId, new Invocation(commandId, operatorId, command, body), SUBMIT_TIMEOUT)
                 .whenComplete((json, failure) -> {
                     if (failure instanceof CommandException refusal) {
                         callback.onFailure(refusal.getReason(), refusal.getDetail());
@@ -146,6 +146,7 @@ public final class OperatorRelay implements LoopService {
                     sender.beginMessage(new CommandCallEncoder())
                             .callId(callId)
                             .commandId(call.invocation.commandId())
+                            .operatorId(call.invocation.operatorId())
                             .commandName(call.invocation.command())
                             .putBody(call.invocation.body(), 0, call.invocation.body().length));
         }

@@ -2,10 +2,14 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -26,6 +30,8 @@ public final class ReferenceData {
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
     private boolean venueHalted;
     private BitSet haltedInstruments = new BitSet();
+    private BitSet delistedInstruments = new BitSet();
+    private InstrumentRules[] instrumentRules = {};
     private BitSet disabledAccounts = new BitSet();
     private SortedMap<String, String> settings = Collections.emptySortedMap();
     private List<SiteState> sites;
@@ -41,6 +47,8 @@ public final class ReferenceData {
         accounts = original.accounts;
         venueHalted = original.venueHalted;
         haltedInstruments = original.haltedInstruments;
+        delistedInstruments = original.delistedInstruments;
+        instrumentRules = original.instrumentRules;
         disabledAccounts = original.disabledAccounts;
         settings = original.settings;
         sites = original.sites;
@@ -98,14 +106,29 @@ public final class ReferenceData {
         return venueHalted;
     }
 
-    /** Returns whether the instrument or the whole venue is halted. */
+    /** Returns whether the instrument is halted or delisted, or the whole venue is halted. */
     public boolean isHalted(int instrumentId) {
-        return venueHalted || haltedInstruments.get(instrumentId);
+        return venueHalted || haltedInstruments.get(instrumentId) || isDelisted(instrumentId);
     }
 
     /** Returns the ids, ascending, of the instruments that are halted individually. */
     public IntStream getHaltedInstrumentIds() {
         return haltedInstruments.stream();
+    }
+
+    public boolean isDelisted(int instrumentId) {
+        return instrumentId >= 0 && delistedInstruments.get(instrumentId);
+    }
+
+    public IntStream getDelistedInstrumentIds() {
+        return delistedInstruments.stream();
+    }
+
+    /** Returns {@link InstrumentRules#NONE} for an unknown id. */
+    public InstrumentRules getInstrumentRules(int instrumentId) {
+        return instrumentId >= 0 && instrumentId < instrumentRules.length
+                ? instrumentRules[instrumentId]
+                : InstrumentRules.NONE;
     }
 
     public boolean isDisabled(int accountId) {
@@ -171,6 +194,25 @@ public final class ReferenceData {
     public ReferenceData withInstrumentHalted(int instrumentId, boolean halted) {
         ReferenceData copy = new ReferenceData(this);
         copy.haltedInstruments = copyWithBit(haltedInstruments, instrumentId, halted);
+        return copy;
+    }
+
+    public ReferenceData withInstrumentDelisted(int instrumentId) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.delistedInstruments = copyWithBit(delistedInstruments, instrumentId, true);
+        return copy;
+    }
+
+    /** Equal rules share one object, so that a gateway's checks stay in the CPU cache. */
+    public ReferenceData withInstrumentRules(Map<Integer, InstrumentRules> rulesByInstrumentId) {
+        int length = Math.max(instrumentRules.length, Collections.max(rulesByInstrumentId.keySet()) + 1);
+        InstrumentRules[] newRules = Arrays.copyOf(instrumentRules, length);
+        Arrays.fill(newRules, instrumentRules.length, length, InstrumentRules.NONE);
+        Map<InstrumentRules, InstrumentRules> distinctRules = new HashMap<>();
+        rulesByInstrumentId.forEach(
+                (instrumentId, rules) -> newRules[instrumentId] = distinctRules.computeIfAbsent(rules, _ -> rules));
+        ReferenceData copy = new ReferenceData(this);
+        copy.instrumentRules = newRules;
         return copy;
     }
 

@@ -4,6 +4,7 @@ import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.CompleteInstallationDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
 import dev.mulberry.node.control.codec.FoundSiteDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
@@ -13,6 +14,7 @@ import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,7 +38,7 @@ import org.agrona.collections.LongHashSet;
  * writing site, and then be assigned to another name.
  */
 final class ReferenceState {
-    /** A halt of the venue or an instrument, or a disabled account. */
+    /** A halt of the venue or an instrument, a delisting, or a disabled account. */
     record Restriction(RestrictionKind kind, int subjectId) {}
 
     private record Definition(long changeId, UnaryOperator<ReferenceData> edit) {}
@@ -120,6 +122,9 @@ final class ReferenceState {
             case DefineInstrumentsDecoder.TEMPLATE_ID ->
                 unpublishedDefinitions.add(
                         new Definition(change.getId(), current -> current.withInstruments(decodeInstruments(message))));
+            case DefineInstrumentRulesDecoder.TEMPLATE_ID ->
+                unpublishedDefinitions.add(
+                        new Definition(change.getId(), current -> current.withInstrumentRules(decodeRules(message))));
             case DefineAccountsDecoder.TEMPLATE_ID ->
                 unpublishedDefinitions.add(
                         new Definition(change.getId(), current -> current.withAccounts(decodeAccounts(message))));
@@ -165,6 +170,7 @@ final class ReferenceState {
         data = switch (restriction.kind()) {
             case VENUE_HALT -> data.withVenueHalted(restricted);
             case INSTRUMENT_HALT -> data.withInstrumentHalted(restriction.subjectId(), restricted);
+            case INSTRUMENT_DELISTING -> data.withInstrumentDelisted(restriction.subjectId());
             case ACCOUNT_DISABLE -> data.withAccountDisabled(restriction.subjectId(), restricted);
             default -> throw new IllegalStateException("unknown restriction " + restriction);
         };
@@ -182,7 +188,7 @@ final class ReferenceState {
         }
     }
 
-    private static List<Instrument> decodeInstruments(ControlMessage message) {
+    static List<Instrument> decodeInstruments(ControlMessage message) {
         List<Instrument> instruments = new ArrayList<>();
         for (DefineInstrumentsDecoder.InstrumentsDecoder row :
                 message.decode(new DefineInstrumentsDecoder()).instruments()) {
@@ -191,7 +197,16 @@ final class ReferenceState {
         return instruments;
     }
 
-    private static List<Account> decodeAccounts(ControlMessage message) {
+    static Map<Integer, InstrumentRules> decodeRules(ControlMessage message) {
+        Map<Integer, InstrumentRules> rulesByInstrumentId = new LinkedHashMap<>();
+        message.decode(new DefineInstrumentRulesDecoder())
+                .instruments()
+                .forEach(row -> rulesByInstrumentId.put(
+                        row.instrumentId(), new InstrumentRules(row.tickSize(), row.lotSize(), row.minQuantity())));
+        return rulesByInstrumentId;
+    }
+
+    static List<Account> decodeAccounts(ControlMessage message) {
         List<Account> accounts = new ArrayList<>();
         for (DefineAccountsDecoder.AccountsDecoder row :
                 message.decode(new DefineAccountsDecoder()).accounts()) {

@@ -64,7 +64,7 @@ final class ShardControlService implements ShardService {
         if (data.isVenueHalted() != engine.isHalted(Protocol.ALL_INSTRUMENTS)) {
             proposeCommand(commands.writeHalt(version, Protocol.ALL_INSTRUMENTS, data.isVenueHalted()));
         }
-        IntStream haltedHere = data.getHaltedInstrumentIds()
+        IntStream haltedHere = IntStream.concat(data.getHaltedInstrumentIds(), data.getDelistedInstrumentIds())
                 .filter(instrumentId -> data.getInstruments().get(instrumentId).shard() == shard.getShardId());
         findDifferences(haltedHere, engine.getHaltedInstrumentIds())
                 .forEach((instrumentId, halted) -> proposeCommand(commands.writeHalt(version, instrumentId, halted)));

@@ -8,22 +8,17 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The operator commands for instruments, halts, quota policy and sites. */
+/** The operator commands for halts, quota policy and sites. */
 final class VenueCommands {
     private static final int MAX_SETTING_LENGTH = 64;
 
     private VenueCommands() {}
 
     static void registerCommands(ControlLoop control, NodeContext node) {
-        int shardCount = node.getTopology().getShardCount();
-        control.registerEdit(
-                "instruments.load", Scope.WRITER, (rows, changes) -> loadInstruments(rows, changes, shardCount));
         control.registerEdit(
                 "halt",
                 Scope.SITE_LEADER,
@@ -41,24 +36,6 @@ final class VenueCommands {
                 "site.join",
                 Scope.SITE_LEADER,
                 (rows, changes) -> joinSite(parseOtherSite(rows.getFirst(), node), changes));
-    }
-
-    private static String loadInstruments(List<Arguments> rows, ChangeSet changes, int shardCount) {
-        ReferenceData data = changes.getData();
-        Map<String, Instrument> createdBySymbol = new LinkedHashMap<>();
-        for (Arguments row : rows) {
-            String symbol = row.getText(0);
-            if (!Instrument.isValidSymbol(symbol)) {
-                throw new CommandException(Instrument.describeInvalidSymbol(symbol));
-            }
-            if (data.findInstrument(symbol) == null) {
-                int instrumentId = data.getInstruments().size() + createdBySymbol.size();
-                createdBySymbol.putIfAbsent(symbol, new Instrument(instrumentId, symbol, instrumentId % shardCount));
-            }
-        }
-        changes.defineInstruments(List.copyOf(createdBySymbol.values()));
-        return "created " + createdBySymbol.size() + " instruments; " + (rows.size() - createdBySymbol.size())
-                + " existed";
     }
 
     private static String haltTrading(String symbol, ChangeSet changes) {
@@ -80,9 +57,9 @@ final class VenueCommands {
         if (symbol.isEmpty()) {
             return new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS);
         }
-        Instrument instrument = data.findInstrument(symbol);
-        if (instrument == null) {
-            throw new CommandException(Reason.UNKNOWN_INSTRUMENT, "there is no instrument '" + symbol + "'");
+        Instrument instrument = InstrumentCommands.requireInstrument(symbol, data);
+        if (data.isDelisted(instrument.id())) {
+            throw new CommandException("instrument " + symbol + " is delisted, and never trades again");
         }
         return new Restriction(RestrictionKind.INSTRUMENT_HALT, instrument.id());
     }
@@ -99,6 +76,9 @@ final class VenueCommands {
             settings.put(row.getText(0), value);
         }
         PolicySettings policy = PolicyKeys.readPolicy(settings, PolicySettings.DEFAULT);
+        if (policy.parkIdleMillis() == 0) {
+            throw new CommandException("park_idle_ms must be at least 1; park_percent=0 turns parking off");
+        }
         settings.forEach(changes::putSetting);
         return "applied " + policy;
     }

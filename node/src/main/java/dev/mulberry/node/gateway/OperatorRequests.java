@@ -58,7 +58,7 @@ final class OperatorRequests {
             return;
         }
         runningCount++;
-        relay.submitCommand(commandId, command, arguments, new OperatorRelay.Callback() {
+        relay.submitCommand(commandId, session.getAccount().id(), command, arguments, new OperatorRelay.Callback() {
             @Override
             public void onResult(byte[] json) {
                 runningCount--;

@@ -99,14 +99,16 @@ final class NodeCommands {
     }
 
     private void registerChange(String command, NodeState state, Precondition precondition) {
-        control.registerCommand(
-                command, Scope.SITE_LEADER, rows -> changeState(parseNode(rows), state, precondition, ATTEMPT_COUNT));
+        control.registerAttributedCommand(
+                command,
+                Scope.SITE_LEADER,
+                (operatorId, rows) -> changeState(operatorId, parseNode(rows), state, precondition, ATTEMPT_COUNT));
     }
 
     private CompletableFuture<ChangeResult> changeState(
-            int nodeId, NodeState state, Precondition precondition, int attemptCount) {
+            int operatorId, int nodeId, NodeState state, Precondition precondition, int attemptCount) {
         return surveyor.get()
-                .thenCompose(site -> control.commitEdit(Scope.SITE_LEADER, changes -> {
+                .thenCompose(site -> control.commitEdit(Scope.SITE_LEADER, operatorId, changes -> {
                     // A command is repeated if its own effect moves the control leader, and must then still succeed.
                     if (state == NodeState.ACTIVE || NodeState.readState(changes.getData(), nodeId) != state) {
                         precondition.check(nodeId, site, changes.getData());
@@ -115,7 +117,7 @@ final class NodeCommands {
                     return NodeId.formatName(nodeId) + " is " + state.formatName();
                 }))
                 .exceptionallyCompose(failure -> attemptCount > 1 && failure.getCause() instanceof CommandException
-                        ? changeState(nodeId, state, precondition, attemptCount - 1)
+                        ? changeState(operatorId, nodeId, state, precondition, attemptCount - 1)
                         : CompletableFuture.failedFuture(failure));
     }
 

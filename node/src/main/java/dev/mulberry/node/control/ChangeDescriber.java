@@ -1,0 +1,162 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.node.control.ReferenceState.Restriction;
+import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.CompleteCommandDecoder;
+import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
+import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
+import dev.mulberry.node.control.codec.PutSettingDecoder;
+import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
+import dev.mulberry.node.control.codec.SetSiteStateDecoder;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the changes of a log, from its first, into rows that say who changed what from which value. Single-use. */
+final class ChangeDescriber {
+    private final Map<Integer, Account> accountsById = new HashMap<>();
+    private final Map<Integer, InstrumentRules> rulesByInstrumentId = new HashMap<>();
+    private final Map<String, String> settings = new HashMap<>();
+    private final Map<Long, Restriction> restrictionsByChangeId = new HashMap<>();
+    private final Deque<Change> unpublishedDefinitions = new ArrayDeque<>();
+    private final List<ChangeRow> rows = new ArrayList<>();
+    private final ReferenceData names;
+
+    ChangeDescriber(ReferenceData names) {
+        this.names = names;
+    }
+
+    /** Returns the rows that take effect with {@code change}. A definition does so when it is published. */
+    List<ChangeRow> describeChange(Change change) {
+        rows.clear();
+        ControlMessage message = change.getMessage();
+        switch (message.getTemplateId()) {
+            case DefineInstrumentsDecoder.TEMPLATE_ID,
+                    DefineInstrumentRulesDecoder.TEMPLATE_ID,
+                    DefineAccountsDecoder.TEMPLATE_ID -> unpublishedDefinitions.add(change);
+            case PublishDefinitionsDecoder.TEMPLATE_ID -> {
+                long lastChangeId =
+                        message.decode(new PublishDefinitionsDecoder()).lastChangeId();
+                while (unpublishedDefinitions.stream().anyMatch(definition -> definition.getId() == lastChangeId)) {
+                    describeDefinition(unpublishedDefinitions.remove());
+                }
+            }
+            case AddRestrictionDecoder.TEMPLATE_ID -> {
+                AddRestrictionDecoder added = message.decode(new AddRestrictionDecoder());
+                Restriction restriction = new Restriction(added.kind(), added.subjectId());
+                restrictionsByChangeId.put(change.getId(), restriction);
+                describeRestriction(change, restriction, /* added= */ true);
+            }
+            case RemoveRestrictionDecoder.TEMPLATE_ID -> {
+                long addChangeId =
+                        message.decode(new RemoveRestrictionDecoder()).addChangeId();
+                Restriction removed = restrictionsByChangeId.get(addChangeId);
+                if (removed != null) {
+                    describeRestriction(change, removed, /* added= */ false);
+                }
+            }
+            case PutSettingDecoder.TEMPLATE_ID -> describeSetting(change, message.decode(new PutSettingDecoder()));
+            case SetSiteStateDecoder.TEMPLATE_ID -> {
+                SetSiteStateDecoder order = message.decode(new SetSiteStateDecoder());
+                addRow(
+                        change,
+                        order.retired() != 0 ? "retire site" : "join site",
+                        NodeId.formatSiteName(order.site()),
+                        "incarnation " + order.incarnation());
+            }
+            case CompleteCommandDecoder.TEMPLATE_ID -> {}
+            default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
+        }
+        return List.copyOf(rows);
+    }
+
+    private void describeDefinition(Change change) {
+        ControlMessage message = change.getMessage();
+        switch (message.getTemplateId()) {
+            case DefineInstrumentsDecoder.TEMPLATE_ID ->
+                ReferenceState.decodeInstruments(message)
+                        .forEach(instrument -> addRow(change, "create instrument", instrument.symbol(), ""));
+            case DefineAccountsDecoder.TEMPLATE_ID ->
+                ReferenceState.decodeAccounts(message).forEach(account -> describeAccount(change, account));
+            default ->
+                ReferenceState.decodeRules(message)
+                        .forEach((instrumentId, rules) -> addRow(
+                                change,
+                                "set rules",
+                                getSymbol(instrumentId),
+                                formatUpdate(rules, rulesByInstrumentId.put(instrumentId, rules))));
+        }
+    }
+
+    private void describeAccount(Change change, Account account) {
+        Account previous = accountsById.put(account.id(), account);
+        if (previous == null) {
+            addRow(change, "create account", account.name(), account.role() + ", " + formatLimits(account));
+        } else if (!previous.secretHash().equals(account.secretHash())) {
+            addRow(change, "rotate secret", account.name(), "");
+        } else {
+            addRow(change, "set limits", account.name(), formatUpdate(formatLimits(account), formatLimits(previous)));
+        }
+    }
+
+    private void describeRestriction(Change change, Restriction restriction, boolean added) {
+        int subjectId = restriction.subjectId();
+        switch (restriction.kind()) {
+            case VENUE_HALT -> addRow(change, added ? "halt venue" : "resume venue", "", "");
+            case INSTRUMENT_HALT -> addRow(change, added ? "halt" : "resume", getSymbol(subjectId), "");
+            case INSTRUMENT_DELISTING -> addRow(change, "delist", getSymbol(subjectId), "");
+            case ACCOUNT_DISABLE -> addRow(change, added ? "disable" : "enable", getAccountName(subjectId), "");
+            default -> addRow(change, (added ? "add " : "remove ") + restriction.kind(), "", "");
+        }
+    }
+
+    private void describeSetting(Change change, PutSettingDecoder setting) {
+        String key = setting.key();
+        String storedValue = setting.value();
+        String value = storedValue.isEmpty() ? "default" : storedValue;
+        addRow(change, "set", key, formatUpdate(value, settings.put(key, value)));
+    }
+
+    private void addRow(Change change, String action, String subject, String detail) {
+        Attribution author = change.getAttribution();
+        if (!author.equals(Attribution.NONE)) {
+            rows.add(new ChangeRow(
+                    author.sequence(),
+                    change.getId(),
+                    author.wallNanos(),
+                    getAccountName(author.operatorId()),
+                    NodeId.formatSiteName(author.site()),
+                    action,
+                    subject,
+                    detail));
+        }
+    }
+
+    /** Rules precede their instrument, which an interrupted command may never have created. */
+    private String getSymbol(int instrumentId) {
+        Instrument instrument = names.findInstrument(instrumentId);
+        return instrument == null ? "" : instrument.symbol();
+    }
+
+    private String getAccountName(int accountId) {
+        Account account = names.findAccount(accountId);
+        return account == null ? "" : account.name();
+    }
+
+    private static String formatLimits(Account account) {
+        return "max_quantity " + account.maxQuantity() + ", max_requests_per_second " + account.maxRequestsPerSecond();
+    }
+
+    private static String formatUpdate(Object value, @Nullable Object previous) {
+        return value + (previous == null ? "" : " (was " + previous + ")");
+    }
+}
