@@ -26,7 +26,8 @@ public final class SpreadsheetArtifacts {
                     "a placeholder for a missing value"),
             new Artifact(
                     "((grand |sub-?)?totals?|sum|count|rows|page|end of|generated|exported|source|note)([ :].*)?|\\(?\\d+ (row|record|item|line|symbol|instrument).*",
-                    "a report's footer"));
+                    "a report's footer"),
+            new Artifact(".*[,;:]|\\w{3,}\\.|\\*.*", "a name with stray punctuation"));
 
     private SpreadsheetArtifacts() {}
 

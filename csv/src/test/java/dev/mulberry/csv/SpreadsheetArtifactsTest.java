@@ -19,6 +19,7 @@ class SpreadsheetArtifactsTest {
             912828000.0    | reformatted number
             1-Mar          | date
             NULL           | missing value
+            ACME.          | stray punctuation
             =A1            | formula
             """)
     void describesAnArtifact(String text, String expectedDescription) {
@@ -34,6 +35,7 @@ class SpreadsheetArtifactsTest {
                 "US91282CJL63",
                 "T 4.25 11/34",
                 "BRK.B",
+                "BP.",
                 "7203.T",
                 "SUMO",
                 "TOTALENERGIES"

@@ -20,7 +20,8 @@ class ChangeRecordScenarioTest extends Scenario {
         startCluster();
         int initialCount = listChanges("a").size();
         runCommand("b", "accounts.load", "alice", "operator", Cluster.SECRET);
-        SessionDriver alice = new SessionDriver(simulation, NodeId.parseSiteName("c"), "alice", SessionListener.NONE);
+        SessionDriver alice =
+                new SessionDriver(simulation.getCluster(), NodeId.parseSiteName("c"), "alice", SessionListener.NONE);
         runCommandAs(alice, "accounts.limit", "trader-2", "5000", "");
         runCommandAs(alice, "node.drain", "c2");
         runCommand("c", "node.undrain", "c2");

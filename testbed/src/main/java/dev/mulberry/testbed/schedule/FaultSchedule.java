@@ -46,6 +46,9 @@ public record FaultSchedule(List<TimedFault> faults) {
             cluster.validateFault(fault);
             faults.add(new TimedFault(timeMillis, fault));
         });
+        if (faults.isEmpty()) {
+            throw new IllegalArgumentException(file + " has no faults");
+        }
         faults.sort(Comparator.comparingLong(TimedFault::timeMillis));
         return new FaultSchedule(List.copyOf(faults));
     }
