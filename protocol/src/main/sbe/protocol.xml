@@ -74,7 +74,7 @@
       <validValue name="AMEND_PENDING" description="The amend is logged and waits for other sites">6</validValue>
       <validValue name="AMENDED" description="The amend is final; price and quantity are the new values">7</validValue>
       <validValue name="CANCEL_PENDING" description="This site stopped filling the target; other sites may still fill it">8</validValue>
-      <validValue name="CANCELLED" description="No site can fill the target; filledQuantity is its final total">9</validValue>
+      <validValue name="CANCELLED" description="No site can fill the target; filledQuantity is its final total, or -1 if only a status query can tell">9</validValue>
       <validValue name="SUSPENDED" description="The origin site stopped filling the posting">10</validValue>
       <validValue name="RESUMED" description="The origin site fills the posting again">11</validValue>
       <validValue name="IN_DOUBT" description="A retired site held quantity of the posting; it is never sold again">12</validValue>

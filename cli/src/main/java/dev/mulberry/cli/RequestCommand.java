@@ -6,12 +6,15 @@ import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.model.Resolution;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -42,15 +45,14 @@ abstract class RequestCommand extends SessionCommand {
         if (session.getLogon().role() == AccountRole.OPERATOR) {
             throw new IllegalArgumentException("an operator cannot trade; name a dealer or trader with --account");
         }
-        Request request = createRequest(
-                requestId != null ? requestId : session.nextRequestId(),
-                session.findInstrument(symbol).join());
+        Instrument instrument = session.findInstrument(symbol).join();
+        Request request = createRequest(requestId != null ? requestId : session.nextRequestId(), instrument);
         RequestHandle handle = session.submit(request);
         handle.getFirstAnswer()
                 .exceptionally(failure -> {
                     throw new IllegalStateException(
                             failure.getMessage() + "; repeat the command at this site with --request-id "
-                                    + request.requestId(),
+                                    + request.requestId() + ", or cancel that id at any site",
                             failure);
                 })
                 .join();
@@ -64,9 +66,11 @@ abstract class RequestCommand extends SessionCommand {
         if (isFinal) {
             requireNotRejected(handle.getOutcome().join());
         }
-        printTable(tabulateReports(handle.getReports(), confirmed));
+        List<Report> reports = handle.getReports();
+        Optional<Resolution> resolution = resolveTarget(session, instrument, reports);
+        printTable(tabulateReports(reports, confirmed, resolution));
         if (isFinal) {
-            requireKnownTarget(handle.getOutcome().join());
+            requireKnownTarget(handle.getOutcome().join(), resolution);
         } else if (request.isCancel()) {
             printNote("The cancel is accepted at this site and becomes final when the other sites answer.");
         } else {
@@ -79,11 +83,12 @@ abstract class RequestCommand extends SessionCommand {
     }
 
     /** The venue accepts every cancel, even one with a mistyped target, which leaves the intended posting live. */
-    private void requireKnownTarget(Outcome outcome) {
-        if (outcome.reason() == Reason.UNKNOWN_TARGET || outcome.reason() == Reason.OUTCOME_UNKNOWN) {
+    private void requireKnownTarget(Outcome outcome, Optional<Resolution> resolution) {
+        if (outcome.reason() == Reason.UNKNOWN_TARGET
+                || resolution.filter(target -> target.reports().isEmpty()).isPresent()) {
             throw new MulberryException(
-                    outcome.reason(),
-                    "nothing was cancelled: the account has no live posting or order with that id in " + symbol
+                    Reason.UNKNOWN_TARGET,
+                    "nothing was cancelled: the history has no request of the account with that id in " + symbol
                             + "; see `mulberry history`");
         }
     }
@@ -105,18 +110,36 @@ abstract class RequestCommand extends SessionCommand {
         throw rejection;
     }
 
-    private static Table tabulateReports(List<Report> reports, boolean confirmed) {
+    /** Reads from history what the target did, if {@code reports} end with a final cancel that does not say. */
+    private static Optional<Resolution> resolveTarget(Session session, Instrument instrument, List<Report> reports) {
+        return reports.stream()
+                .filter(report ->
+                        report.type() == ReportType.CANCELLED && report.filledQuantity() == Protocol.UNKNOWN_QUANTITY)
+                .findFirst()
+                .map(cancelled -> Resolution.of(
+                        cancelled,
+                        session.getRequestStatus(instrument, cancelled.targetRequestId())
+                                .join()));
+    }
+
+    private static Table tabulateReports(List<Report> reports, boolean confirmed, Optional<Resolution> resolution) {
         Table table = new Table(
                 "request_id", "report", "price", "quantity", "filled", "remaining", "reason", "fill_id", "durability");
         for (Report report : reports) {
+            long filledQuantity = report.filledQuantity();
+            Reason reason = report.reason();
+            if (report.type() == ReportType.CANCELLED && resolution.isPresent()) {
+                filledQuantity = resolution.get().getFilledQuantity();
+                reason = resolution.get().reports().isEmpty() ? Reason.UNKNOWN_TARGET : Reason.TARGET_CLOSED;
+            }
             table.addRow(
                     report.requestId(),
                     report.type(),
                     report.price() > 0 ? Prices.toDecimal(report.price()) : "",
                     report.quantity() > 0 ? report.quantity() : "",
-                    formatQuantity(report.filledQuantity()),
+                    formatQuantity(filledQuantity),
                     formatQuantity(report.remainingQuantity()),
-                    report.reason() == Reason.NONE ? "" : report.reason(),
+                    reason == Reason.NONE ? "" : reason,
                     report.isFill() ? report.eventId().toString() : "",
                     !report.isFill() ? "" : confirmed ? "CONFIRMED" : "ACCEPTED");
         }

@@ -92,6 +92,8 @@ class VenueSessionTest {
         assertThat(runSuccessfully(order)).contains("FILL").isEqualTo(runSuccessfully(order));
         assertThat(runSuccessfully("book REPEATED --json")).contains("\"venue_quantity\":70");
         assertFails(order.replace("--quantity 30", "--quantity 31"), "REQUEST_ID_REUSED");
+        assertThat(runSuccessfully("cancel REPEATED 7 --json" + asTrader)).contains("TARGET_CLOSED", "\"filled\":30");
+        assertFails("cancel REPEATED 8" + asTrader, "UNKNOWN_TARGET");
     }
 
     @Test

@@ -182,6 +182,7 @@ final class RequestTracker implements SessionListener {
         RequestHandle target = handlesById.get(report.targetRequestId());
         if (target != null
                 && report.type() == ReportType.CANCELLED
+                && report.reason() == Reason.NONE
                 && target.getRequest() instanceof Order
                 && target.getFirstAnswer().isDone()) {
             // One report ends both a waiting order and its cancel.

@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
@@ -9,6 +10,7 @@ import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.model.Resolution;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
@@ -152,9 +154,30 @@ public final class Session implements AutoCloseable {
         return sendQuery(Queries.readQuota(instrument));
     }
 
-    /** Reads the reports that this site holds for a request of the account, whichever site it was sent to. */
+    /**
+     * Reads the reports that this site holds for a request of the account, whichever site it was sent to. An empty list does
+     * not show that the request never ran, or never will; {@link #cancelAndResolve} does.
+     */
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
         return sendQuery(Queries.readRequestStatus(instrument, requestId));
+    }
+
+    /**
+     * Settles a request whose outcome is unknown, at any site: sends {@code cancel}, and once that is final reads what its target
+     * did. While the site that may have run the target is unreachable, this waits until it returns or is retired. The target
+     * must be younger than the venue's history retention period.
+     */
+    public CompletableFuture<Resolution> cancelAndResolve(Cancel cancel) {
+        return submit(cancel).getOutcome().thenCompose(outcome -> {
+            if (outcome.isRejected()) {
+                throw new MulberryException(
+                        Reason.OUTCOME_UNKNOWN,
+                        "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
+            }
+            Report cancelled = outcome.reports().get(outcome.reports().size() - 1);
+            return getRequestStatus(cancel.instrument(), cancel.targetRequestId())
+                    .thenApply(reports -> Resolution.of(cancelled, reports));
+        });
     }
 
     public CompletableFuture<HistoryPage> getHistory(HistoryQuery query) {
@@ -194,7 +217,7 @@ public final class Session implements AutoCloseable {
 
     /**
      * Continues the session at another site, which the library never does by itself. Reports, queries and cancels follow
-     * it. Any other open request ends as {@code OUTCOME_UNKNOWN} and is not sent again; see {@link #getRequestStatus}.
+     * it. Any other open request ends as {@code OUTCOME_UNKNOWN} and is not sent again; see {@link #cancelAndResolve}.
      *
      * @return a future for the logon at the new site
      */

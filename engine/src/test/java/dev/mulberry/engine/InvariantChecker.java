@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -31,8 +33,16 @@ final class InvariantChecker {
 
     private final Map<PostingName, Account> accounts = new LinkedHashMap<>();
 
+    /** Whether a request ran at any site, or a cancel said that it never would. The site of each key is unknown. */
+    private final Map<PostingName, Boolean> hasRunByRequest = new HashMap<>();
+
     /** Takes an event that is part of the final history. */
     void checkEvent(int origin, Event event) {
+        if (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST)) {
+            checkExecution(event, event.getRequestId(), true);
+        } else if (event.getType() == EventType.CANCELLED && event.getReason() == Reason.UNKNOWN_TARGET) {
+            checkExecution(event, event.getTargetRequestId(), false);
+        }
         switch (event.getType()) {
             case POSTED ->
                 getAccount(event, event.getRequestId(), origin).postedQuantity = event.get(EventField.QUANTITY);
@@ -77,6 +87,14 @@ final class InvariantChecker {
                     .as("in-doubt quota of %s was sold", name)
                     .isLessThanOrEqualTo(account.postedQuantity);
         });
+    }
+
+    private void checkExecution(Event event, long requestId, boolean hasRun) {
+        PostingName name =
+                new PostingName(event.getAccountId(), requestId, event.getInstrumentId(), Event.UNKNOWN_SITE);
+        assertThat(hasRunByRequest.put(name, hasRun))
+                .as("whether %s ran, before %s", name, event)
+                .isNotEqualTo(!hasRun);
     }
 
     private void checkCancelled(Event event) {

@@ -220,7 +220,7 @@ final class TestSite implements EngineListener {
     List<Event> findAnswers(long requestId) {
         return appliedEvents.stream()
                 .map(LoggedEvent::event)
-                .filter(event -> event.getRequestId() == requestId)
+                .filter(event -> event.getRequestId() == requestId && event.getType() != EventType.TARGET_CHECKED)
                 .toList();
     }
 

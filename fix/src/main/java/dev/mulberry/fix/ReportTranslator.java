@@ -250,8 +250,10 @@ final class ReportTranslator {
             return;
         }
         if (live) {
+            // Every fill precedes this report in the stream, so CumQty is exact even if the venue states no total.
+            boolean omitsReason = report.reason() == Reason.NONE || report.reason() == Reason.OUTCOME_UNKNOWN;
             OutboundMessage answer = changeState(order, State.CANCELLED, ExecType.CANCELED)
-                    .set(Text.FIELD, report.reason() == Reason.NONE ? "" : report.reason());
+                    .set(Text.FIELD, omitsReason ? "" : report.reason());
             output.accept(nameRequest(answer, replace ? null : request, order));
         }
         if (request != null && (replace || !live)) {

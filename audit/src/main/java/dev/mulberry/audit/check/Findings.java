@@ -40,6 +40,7 @@ public final class Findings {
         Map<Long, RequestTrace> tracesById = RequestTrace.collectTraces(shard);
         new HistoryCheck(shard, this).checkHistory(tracesById);
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
+        new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard.history()));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);

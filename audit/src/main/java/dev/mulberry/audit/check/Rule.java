@@ -14,6 +14,12 @@ public enum Rule {
     EXECUTED_AT_MOST_ONCE(1),
     /** A request that was rejected with any reason but OUTCOME_UNKNOWN has no surviving event. */
     REJECTION_CHANGES_NOTHING(1),
+    /** A final cancel says that its target never ran only if the history lacks it, and that it had ended only if it ran. */
+    CANCEL_REASON_IS_TRUE(1),
+    /** An amend is rejected as TARGET_CLOSED only after its posting ended, and as STALE_AMEND only if a later one ran. */
+    AMEND_REASON_IS_TRUE(1),
+    /** Each filled total of an order is the sum of its earlier fills, and no fill follows its final cancel. */
+    ORDER_TOTAL_IS_EXACT(1),
     /** No order is both sent and filled during a halt of its instrument. */
     HALT_STOPS_FILLS(1),
 

@@ -21,12 +21,14 @@ import dev.mulberry.audit.record.Observation.StatusRead;
 import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord.HistoryRead;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -132,6 +134,26 @@ class FindingsTest {
     }
 
     @Test
+    void acceptsTargetClosedOnlyForTargetThatWasLogged() {
+        Order refusedOrder = builder.sendOrder(SITE_B, 5);
+        builder.rejectRequest(refusedOrder, Reason.OUTCOME_UNKNOWN);
+        cancelWithReason(order, Reason.TARGET_CLOSED, Protocol.UNKNOWN_QUANTITY);
+        cancelWithReason(order, Reason.OUTCOME_UNKNOWN, Protocol.UNKNOWN_QUANTITY);
+        cancelWithReason(refusedOrder, Reason.UNKNOWN_TARGET, 0);
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        cancelWithReason(refusedOrder, Reason.TARGET_CLOSED, Protocol.UNKNOWN_QUANTITY);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.CANCEL_REASON_IS_TRUE);
+    }
+
+    @Test
+    void detectsAmendRejectedBeforeItsPostingClosed() {
+        rejectAmend(Reason.TARGET_CLOSED);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.AMEND_REASON_IS_TRUE);
+    }
+
+    @Test
     void detectsReportOutsideLeaderRoute() {
         SessionLog otherRoute = new SessionLog(builder.dealer.accountId(), false, new ArrayList<>());
         builder.sessions.add(otherRoute);
@@ -227,6 +249,10 @@ class FindingsTest {
                 () -> builder.addDealerReport(
                         SITE_A, ReportType.POSTED, soldOutPosting.requestId(), 0, 100, Protocol.UNKNOWN_QUANTITY);
             case REJECTION_CHANGES_NOTHING -> () -> builder.rejectRequest(order, Reason.OVERLOADED);
+            case CANCEL_REASON_IS_TRUE ->
+                () -> cancelWithReason(builder.addPosting(SITE_A, 5), Reason.UNKNOWN_TARGET, 0);
+            case AMEND_REASON_IS_TRUE -> () -> rejectAmend(Reason.STALE_AMEND);
+            case ORDER_TOTAL_IS_EXACT -> () -> cancelWithReason(order, Reason.TARGET_CLOSED, 0);
             case HALT_STOPS_FILLS ->
                 () -> builder.incidents.halts().add(new Halt(RecordBuilder.BOND.id(), 0, Long.MAX_VALUE));
             case REPORT_SURVIVES -> builder.history::removeLast;
@@ -315,6 +341,21 @@ class FindingsTest {
         builder.postedPrice = RecordBuilder.PRICE;
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
         builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, first), ReportType.CANCELLED, 0);
+    }
+
+    private void cancelWithReason(Request target, Reason reason, long filledQuantity) {
+        builder.dealerReason = reason;
+        Cancel cancel = new Cancel(++builder.nowNanos, RecordBuilder.BOND, target.requestId());
+        builder.answerCancel(
+                SITE_C, builder.sendRequest(builder.dealer, SITE_C, cancel), ReportType.CANCELLED, filledQuantity);
+    }
+
+    private void rejectAmend(Reason reason) {
+        builder.dealerReason = reason;
+        Amend amend =
+                builder.sendRequest(builder.dealer, SITE_A, Amend.ofQuantity(++builder.nowNanos, soldOutPosting, 5));
+        builder.addDealerReport(
+                SITE_A, ReportType.REJECTED, amend.requestId(), amend.targetRequestId(), 0, Protocol.UNKNOWN_QUANTITY);
     }
 
     private void limitTrader(long maxQuantity, long maxRequestsPerSecond) {

@@ -58,6 +58,7 @@ final class RecordBuilder {
     long timestampOffsetNanos;
     long shareOfSiteA;
     long postedPrice = PRICE;
+    Reason dealerReason = Reason.NONE;
     UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
     ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of(), List.of());
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
@@ -214,7 +215,7 @@ final class RecordBuilder {
                 allocateEventId(site),
                 ++nowNanos + timestampOffsetNanos,
                 type,
-                Reason.NONE,
+                dealerReason,
                 terminal,
                 false,
                 false,

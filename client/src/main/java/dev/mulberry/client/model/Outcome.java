@@ -20,6 +20,7 @@ public record Outcome(Request request, ReportType type, Reason reason, String de
         return reports.stream().filter(Report::isFill).toList();
     }
 
+    /** Returns what this request itself filled, which is 0 for a cancel. {@link Resolution} has the total of its target. */
     public long getFilledQuantity() {
         return getFills().stream().mapToLong(Report::quantity).sum();
     }

@@ -93,11 +93,14 @@ public enum EventType {
     CANCEL_PENDING(9, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
     /**
      * The final answer to a cancel; it retires what is left of the posting. The reason is TARGET_CLOSED if the target
-     * had already ended, and UNKNOWN_TARGET if it is live at no site.
+     * had already ended, UNKNOWN_TARGET if it never ran, and OUTCOME_UNKNOWN if the sites cannot tell which. Up to rules
+     * version 3, UNKNOWN_TARGET has no total and stands for OUTCOME_UNKNOWN.
      */
     CANCELLED(10, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, FILLED_QUANTITY, REASON),
     /** Ends a tombstone whose cancel was answered by ORDER_CANCELLED. It is not reported. */
     TOMBSTONE_REMOVED(11, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
+    /** The origin has logged a tombstone's target (TARGET_CLOSED), or never has (UNKNOWN_TARGET). It is not reported. */
+    TARGET_CHECKED(40, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
     /** A mass cancel is accepted. Each target then gets its own cancel events, with this request id. */
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
     /** An amend is pending until SITE, the posting's home, executes it. */

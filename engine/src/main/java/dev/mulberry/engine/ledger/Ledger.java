@@ -21,6 +21,7 @@ final class Ledger {
     private final Escrow escrow;
     private final Reserves reserves;
     private final PendingRequests pending;
+    private final Tombstones tombstones;
 
     Ledger(ShardState state) {
         this.state = state;
@@ -28,6 +29,7 @@ final class Ledger {
         escrow = state.escrow();
         reserves = state.reserves();
         pending = state.pending();
+        tombstones = new Tombstones(state);
     }
 
     void apply(int origin, long index, Event event) {
@@ -49,6 +51,7 @@ final class Ledger {
             case CANCEL_PENDING -> applyCancelPending(origin, index, event);
             case CANCELLED, TOMBSTONE_REMOVED -> applyCancelled(origin, event);
             case ORDER_CANCELLED -> pending.markAnswered(event);
+            case TARGET_CHECKED -> pending.applyTargetCheck(origin, event);
             case POSTING_CLOSED -> closePostings(event);
             case SUSPENDED, RESUMED -> {
                 if (origin == state.getLocalSite()) {
@@ -132,10 +135,10 @@ final class Ledger {
     }
 
     private void applyCancelPending(int origin, long index, Event event) {
-        pending.add(PendingRequests.KIND_CANCEL, origin, index, origin, event);
+        int row = pending.add(PendingRequests.KIND_CANCEL, origin, index, origin, event);
         setFlag(event, Postings.FLAG_CANCELLED, true);
         if (event.get(EventField.POSTING_SITE) == Event.UNKNOWN_SITE) {
-            state.requests().addTombstone(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+            tombstones.applyTombstone(row, event);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
 
 /**
@@ -29,6 +30,11 @@ public final class PendingRequests extends RequestRows {
     private static final int FLAG_REVIEW_QUEUED = 1 << MAX_SITE_COUNT;
 
     private static final int FLAG_ANSWERED = FLAG_REVIEW_QUEUED << 1;
+
+    /** A tombstone's flags hold the set of sites that have logged its target, and of those that certainly have not. */
+    private static final int LOGGED_SITES_SHIFT = 8;
+
+    private static final int EXCLUDED_SITES_SHIFT = LOGGED_SITES_SHIFT + MAX_SITE_COUNT;
 
     private static final RowLayout LAYOUT = createLayout();
     private static final int KIND = LAYOUT.addInt();
@@ -102,6 +108,29 @@ public final class PendingRequests extends RequestRows {
         return hasFlag(request, FLAG_ANSWERED);
     }
 
+    /**
+     * Combines the checks of a tombstone's target by the set {@code sites}: TARGET_CLOSED if one of them has logged it,
+     * UNKNOWN_TARGET if each is certain that it has not, and otherwise OUTCOME_UNKNOWN.
+     */
+    public Reason combineTargetChecks(int request, int sites) {
+        if (hasFlag(request, sites << LOGGED_SITES_SHIFT)) {
+            return Reason.TARGET_CLOSED;
+        }
+        int excludedSites = table.getInt(request, FLAGS) >> EXCLUDED_SITES_SHIFT;
+        return (sites & ~excludedSites) == Sites.EMPTY_SET ? Reason.UNKNOWN_TARGET : Reason.OUTCOME_UNKNOWN;
+    }
+
+    /** Returns this site's check of the target of {@code tombstone}, a CANCEL_PENDING event that is still pending. */
+    public Reason getLocalTargetCheck(Event tombstone) {
+        Reason check = Reason.OUTCOME_UNKNOWN;
+        for (int request = findFirstCopy(tombstone);
+                request != NO_ROW && check == Reason.OUTCOME_UNKNOWN;
+                request = findNextCopy(request, tombstone)) {
+            check = combineTargetChecks(request, Sites.toSet(localSite));
+        }
+        return check;
+    }
+
     /** Returns the site that must give the next answer. */
     public int getOwner(int request) {
         return transitions.resolveSuccessor(
@@ -124,11 +153,7 @@ public final class PendingRequests extends RequestRows {
 
     /** Returns whether the request that {@code event} accepted is still pending. */
     public boolean containsRequest(Event event) {
-        int request = findFirstOfTarget(event);
-        while (request != NO_ROW && getRequestId(request) != event.getRequestId()) {
-            request = findNext(request);
-        }
-        return request != NO_ROW;
+        return findFirstCopy(event) != NO_ROW;
     }
 
     /** Has the request reviewed again when any of {@code sites} acknowledges it. */
@@ -171,7 +196,7 @@ public final class PendingRequests extends RequestRows {
         return getOwner(request) == localSite ? request : NO_ROW;
     }
 
-    void add(int kind, int origin, long index, int owner, Event event) {
+    int add(int kind, int origin, long index, int owner, Event event) {
         int request = insertRequest(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
         table.setInt(request, KIND, kind);
         table.setInt(request, POSTING_SITE, event.getInt(EventField.POSTING_SITE));
@@ -183,6 +208,7 @@ public final class PendingRequests extends RequestRows {
         table.set(request, PRICE, event.get(EventField.PRICE));
         table.set(request, QUANTITY, event.get(EventField.QUANTITY));
         queueReview(request);
+        return request;
     }
 
     /** Removes one request of {@code kind} and {@code owner} that {@code answer} ends, if there is one. */
@@ -191,9 +217,8 @@ public final class PendingRequests extends RequestRows {
             return;
         }
         boolean anyPostingSite = !answer.getType().hasField(EventField.POSTING_SITE);
-        for (int request = findFirstOfTarget(answer); request != NO_ROW; request = findNext(request)) {
+        for (int request = findFirstCopy(answer); request != NO_ROW; request = findNextCopy(request, answer)) {
             if (getKind(request) == kind
-                    && getRequestId(request) == answer.getRequestId()
                     && getOwner(request) == owner
                     && getForwarder(request) == answer.get(EventField.FORWARDER)
                     && (anyPostingSite || getPostingSite(request) == answer.get(EventField.POSTING_SITE))) {
@@ -206,10 +231,24 @@ public final class PendingRequests extends RequestRows {
     }
 
     void markAnswered(Event orderCancelled) {
-        for (int request = findFirstOfTarget(orderCancelled); request != NO_ROW; request = findNext(request)) {
-            if (getRequestId(request) == orderCancelled.getRequestId()) {
-                setFlag(request, FLAG_ANSWERED, true);
-            }
+        for (int request = findFirstCopy(orderCancelled);
+                request != NO_ROW;
+                request = findNextCopy(request, orderCancelled)) {
+            setFlag(request, FLAG_ANSWERED, true);
+        }
+    }
+
+    void applyTargetCheck(int origin, Event checked) {
+        for (int request = findFirstCopy(checked); request != NO_ROW; request = findNextCopy(request, checked)) {
+            recordTargetCheck(request, origin, checked.getReason());
+        }
+    }
+
+    void recordTargetCheck(int request, int site, Reason check) {
+        if (check == Reason.TARGET_CLOSED) {
+            setFlag(request, Sites.toSet(site) << LOGGED_SITES_SHIFT, true);
+        } else if (check == Reason.UNKNOWN_TARGET) {
+            setFlag(request, Sites.toSet(site) << EXCLUDED_SITES_SHIFT, true);
         }
     }
 
@@ -238,8 +277,22 @@ public final class PendingRequests extends RequestRows {
         }
     }
 
-    private int findFirstOfTarget(Event event) {
-        return findFirst(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+    /** Returns a row of the request that {@code event} names, or {@code NO_ROW}. Several sites may have accepted it. */
+    private int findFirstCopy(Event event) {
+        return findCopyFrom(
+                findFirst(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId()), event);
+    }
+
+    private int findNextCopy(int request, Event event) {
+        return findCopyFrom(findNext(request), event);
+    }
+
+    private int findCopyFrom(int firstRequest, Event event) {
+        int request = firstRequest;
+        while (request != NO_ROW && getRequestId(request) != event.getRequestId()) {
+            request = findNext(request);
+        }
+        return request;
     }
 
     private RowQueue getWaitQueue(int site, int origin) {

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
@@ -23,6 +24,7 @@ import dev.mulberry.protocol.Reason;
  * its share alone and releases its reserve into it, so the home can then retire from that share directly.
  */
 final class Amends {
+    private final ShardState state;
     private final Postings postings;
     private final Membership membership;
     private final Escrow escrow;
@@ -33,6 +35,7 @@ final class Amends {
     private final Request supersededAmend = new Request();
 
     Amends(ShardState state, EventLog log) {
+        this.state = state;
         postings = state.postings();
         membership = state.membership();
         escrow = state.escrow();
@@ -50,7 +53,7 @@ final class Amends {
             boolean closed = postings.findClosedTotal(
                             amend.accountId, amend.targetRequestId, amend.instrumentId, Event.UNKNOWN_SITE)
                     != Protocol.UNKNOWN_QUANTITY;
-            reason = closed ? Reason.TARGET_CLOSED : Reason.UNKNOWN_TARGET;
+            reason = closed || hasLoggedTarget(amend) ? Reason.TARGET_CLOSED : Reason.UNKNOWN_TARGET;
         }
         if (reason != Reason.NONE) {
             amend.reject(log, reason);
@@ -77,6 +80,12 @@ final class Amends {
         if (escrow.hasUndecidedMove(posting) || !tryAmendTotal(amend, posting, frozenSites)) {
             pending.awaitAcknowledgements(row, findHoldingSites(posting) & ~pending.getAcknowledgingSites(row));
         }
+    }
+
+    private boolean hasLoggedTarget(Request amend) {
+        return state.controls().getRulesVersion() >= Tombstones.TARGET_CHECK_RULES_VERSION
+                && amend.targetRequestId != amend.requestId
+                && state.requests().findFirstEventIndex(amend.accountId, amend.targetRequestId, amend.instrumentId) > 0;
     }
 
     private void executeOrForward(Request amend, int posting) {

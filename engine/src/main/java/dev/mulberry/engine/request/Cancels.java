@@ -11,11 +11,13 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.function.Predicate;
 
 /**
  * Takes a cancel from its acceptance to its final answer.
@@ -23,6 +25,9 @@ import dev.mulberry.protocol.Reason;
  * <p>A site neither fills nor moves a posting after it applies CANCEL_PENDING, so its next IMPORTED event proves that it
  * has stopped and follows all of its fills. The cancel is final once every site that holds quota, or could still obtain
  * some, has acknowledged it. No quota needs to travel back.
+ *
+ * <p>The cancel of a target that is not live here is a tombstone, which every site acknowledges. Only the site that ran a
+ * request remembers it, and not for long, so the answer is "never ran" only if every site has said so.
  */
 final class Cancels {
     private final ShardState state;
@@ -32,9 +37,15 @@ final class Cancels {
     private final WaitingOrders orders;
     private final EventLog log;
     private final PostingMaintenance maintenance;
+    private final Predicate<Request> targetsRemoteOrder;
     private final Order order = new Order();
 
-    Cancels(ShardState state, EventLog log, WaitingOrders orders, PostingMaintenance maintenance) {
+    Cancels(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            PostingMaintenance maintenance,
+            Predicate<Request> targetsRemoteOrder) {
         this.state = state;
         postings = state.postings();
         escrow = state.escrow();
@@ -42,6 +53,7 @@ final class Cancels {
         this.orders = orders;
         this.log = log;
         this.maintenance = maintenance;
+        this.targetsRemoteOrder = targetsRemoteOrder;
     }
 
     /** Gives a client's cancel its first answer. */
@@ -77,6 +89,20 @@ final class Cancels {
                 .set(EventField.REQUEST_ID, cancel.requestId)
                 .set(EventField.TARGET_REQUEST_ID, cancel.targetRequestId));
         return true;
+    }
+
+    /** Logs this site's check of the target of another site's {@code tombstone}, before it acknowledges that. */
+    void reportTargetCheck(Event tombstone) {
+        Reason check = pending.getLocalTargetCheck(tombstone);
+        if (check != Reason.OUTCOME_UNKNOWN && log.canAppend()) {
+            log.appendBeforeAcknowledgement(log.beginAnswer(
+                            EventType.TARGET_CHECKED,
+                            tombstone.getAccountId(),
+                            tombstone.getRequestId(),
+                            tombstone.getInstrumentId())
+                    .set(EventField.TARGET_REQUEST_ID, tombstone.getTargetRequestId())
+                    .set(EventField.REASON, check.value()));
+        }
     }
 
     void cancelPosting(Request cancel, int posting) {
@@ -123,24 +149,46 @@ final class Cancels {
             log.append(cancel.beginAnswer(log, EventType.TOMBSTONE_REMOVED, postingSite));
         } else {
             long total = findClosedTotal(cancel, postingSite);
-            boolean neverSeen = pending.isTombstone(row) && total == Protocol.UNKNOWN_QUANTITY;
-            logCancelled(cancel, postingSite, total, neverSeen ? Reason.UNKNOWN_TARGET : Reason.TARGET_CLOSED);
+            if (pending.isTombstone(row) && total == Protocol.UNKNOWN_QUANTITY) {
+                answerFromTargetChecks(row, cancel);
+            } else {
+                logCancelled(cancel, postingSite, total, Reason.TARGET_CLOSED);
+            }
         }
     }
 
-    /** A tombstone raises the account's id floor in the end, so it may not name an id that the account has yet to use. */
+    /** A retired site counts too: it may have run the target, and checks nothing. */
+    private void answerFromTargetChecks(int row, Request cancel) {
+        if (!hasTargetChecks()) {
+            logCancelled(cancel, Event.UNKNOWN_SITE, Protocol.UNKNOWN_QUANTITY, Reason.UNKNOWN_TARGET);
+            return;
+        }
+        int allSites = Sites.toSet(state.settings().siteCount()) - 1;
+        Reason reason = pending.combineTargetChecks(row, allSites);
+        logCancelled(
+                cancel, Event.UNKNOWN_SITE, reason == Reason.UNKNOWN_TARGET ? 0 : Protocol.UNKNOWN_QUANTITY, reason);
+    }
+
     private void cancelAbsentTarget(Request cancel) {
         long total = findClosedTotal(cancel, Event.UNKNOWN_SITE);
         boolean ranHere = cancel.targetRequestId != cancel.requestId
                 && state.requests().findFirstEventIndex(cancel.accountId, cancel.targetRequestId, cancel.instrumentId)
                         > 0;
-        if (total != Protocol.UNKNOWN_QUANTITY || ranHere) {
+        // A client may have sent an order to another site after this one rejected it.
+        boolean waitsElsewhere = hasTargetChecks() && targetsRemoteOrder.test(cancel);
+        if ((total != Protocol.UNKNOWN_QUANTITY || ranHere) && !waitsElsewhere) {
             logCancelled(cancel, Event.UNKNOWN_SITE, total, Reason.TARGET_CLOSED);
-        } else if (cancel.targetRequestId <= 0 || cancel.targetRequestId >= cancel.requestId) {
+        } else if (cancel.targetRequestId <= 0 || cancel.targetRequestId == cancel.requestId) {
+            cancel.reject(log, hasTargetChecks() ? Reason.INVALID_ARGUMENT : Reason.UNKNOWN_TARGET);
+        } else if (cancel.targetRequestId > cancel.requestId && !hasTargetChecks()) {
             cancel.reject(log, Reason.UNKNOWN_TARGET);
         } else {
             log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, Event.UNKNOWN_SITE));
         }
+    }
+
+    private boolean hasTargetChecks() {
+        return state.controls().getRulesVersion() >= Tombstones.TARGET_CHECK_RULES_VERSION;
     }
 
     /** Returns the sites outside {@code stoppedSites} that may yet fill the posting. The home may, by an amend. */

@@ -9,6 +9,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowScan;
@@ -43,7 +44,7 @@ public final class Lifecycle {
         this.orders = orders;
         this.log = log;
         maintenance = new PostingMaintenance(state, log, mover);
-        cancels = new Cancels(state, log, orders, maintenance);
+        cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
         amends = new Amends(state, log);
         massCancels = new MassCancels(state, log, orders, cancels);
         deferredCancels = new DeferredCancels(state.store());
@@ -77,6 +78,9 @@ public final class Lifecycle {
             request.reset(
                     event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId());
             cancelOrderOfRemoteRequest();
+            if (event.get(EventField.POSTING_SITE) == Event.UNKNOWN_SITE) {
+                cancels.reportTargetCheck(event);
+            }
         } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED) {
             massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
         } else if (event.getType() == EventType.FENCE_VOTE && event.get(EventField.SITE) == state.getLocalSite()) {
@@ -85,8 +89,7 @@ public final class Lifecycle {
             restartScans();
         } else if (event.getType() == EventType.POSTED && origin != state.getLocalSite()) {
             massCancels.onImportedPosting(origin, event);
-        } else if (origin == state.getLocalSite()
-                && (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST))) {
+        } else if (origin == state.getLocalSite() && startsRequest(event)) {
             // A replacement must not run again what its predecessor ran.
             state.requests().raiseFloor(event.getAccountId(), event.getRequestId());
         }
@@ -169,6 +172,20 @@ public final class Lifecycle {
 
     DeferredCancels getDeferredCancels() {
         return deferredCancels;
+    }
+
+    private boolean targetsRemoteOrder(Request cancel) {
+        return remoteOrders.findFirst(cancel.accountId, cancel.targetRequestId, cancel.instrumentId) != NO_ROW;
+    }
+
+    /** Returns whether {@code event} can be the first answer to a posting, order or amend that its site did not reject. */
+    private boolean startsRequest(Event event) {
+        return switch (event.getType()) {
+            case POSTED -> true;
+            case AMEND_REQUESTED, REDUCTION_STARTED, REPRICED, AMENDED ->
+                state.controls().getRulesVersion() >= Tombstones.TARGET_CHECK_RULES_VERSION;
+            default -> event.hasFlag(Event.FLAG_FIRST);
+        };
     }
 
     private boolean hasUnscannedTransition() {

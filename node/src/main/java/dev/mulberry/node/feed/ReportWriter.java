@@ -25,6 +25,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportFlagsEncoder;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
@@ -110,11 +111,20 @@ public final class ReportWriter {
         LONGS.set(bytes, offset + positionEncodingOffset(), position);
         LONGS.set(bytes, offset + timestampEncodingOffset(), event.getTimestamp());
         bytes[offset + reportTypeEncodingOffset()] = (byte) type.value();
-        bytes[offset + reasonEncodingOffset()] = (byte) event.getReason().value();
+        bytes[offset + reasonEncodingOffset()] =
+                (byte) getReportedReason(type, event).value();
         INTS.set(bytes, offset + instrumentIdEncodingOffset(), event.getInstrumentId());
         LONGS.set(bytes, offset + priceEncodingOffset(), event.get(EventField.PRICE));
         LONGS.set(bytes, offset + quantityEncodingOffset(), event.get(EventField.QUANTITY));
         return offset;
+    }
+
+    /** Up to rules version 3, a cancel ended with UNKNOWN_TARGET and no total even if its target had run. */
+    private static Reason getReportedReason(ReportType type, Event event) {
+        boolean unproven = type == ReportType.CANCELLED
+                && event.getReason() == Reason.UNKNOWN_TARGET
+                && event.get(EventField.FILLED_QUANTITY) == Protocol.UNKNOWN_QUANTITY;
+        return unproven ? Reason.OUTCOME_UNKNOWN : event.getReason();
     }
 
     private byte encodeFlags(ReportType type, Event event, boolean continued) {

@@ -26,6 +26,7 @@ public final class Checkers {
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
+    private final AnswerChecker answerChecker = new AnswerChecker(logs);
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -125,6 +126,7 @@ public final class Checkers {
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             escrowChecker.checkCommit(committed);
+            answerChecker.checkCommit(committed);
         }
 
         private TimestampChecker.ViewKey getViewKey() {
