@@ -91,7 +91,7 @@ public final class AuditCommand implements Callable<Integer> {
             names = "--upgrade-from",
             paramLabel = "DIR",
             description =
-                    "Start on the release that is unpacked here, and upgrade node by node instead of the node and clock faults.")
+                    "Start on the release that is unpacked here, and upgrade site by site instead of the node and clock faults.")
     private @Nullable Path previousRelease;
 
     @Option(names = "--replicas", description = "Replicas per shard, and nodes per site, of the local cluster: 3 or 5.")
@@ -171,9 +171,11 @@ public final class AuditCommand implements Callable<Integer> {
                 Duration faultDuration = Duration.ofSeconds(durationSeconds).dividedBy(phaseCount);
                 if (schedule != null) {
                     faults.applySchedule(schedule);
-                } else if (features.contains(Feature.PLACEMENT) || previousRelease != null) {
+                } else if (previousRelease != null) {
+                    faults.restartSites(faultDuration);
+                } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
-                    faults.runMaintenance(maintenance, features.contains(Feature.PLACEMENT), seed, faultDuration);
+                    faults.runMaintenance(maintenance, seed, faultDuration);
                 } else {
                     faults.injectFaults(seed, faultDuration);
                 }

@@ -68,18 +68,29 @@ final class FaultInjector {
         repeatSteps(steps, seed, duration);
     }
 
+    /** Restarts one whole site after another, as an upgrade does, with load before, between and after them. */
+    void restartSites(Duration duration) throws InterruptedException {
+        Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
+        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+            Thread.sleep(interval);
+            listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
+            startNodes(listNodes(site));
+        }
+        Thread.sleep(interval);
+    }
+
     /**
-     * Cuts links while each site restarts its nodes in turn, or replaces every second one if {@code replacesNodes}. A
+     * Cuts links while each site replaces every second one of its nodes and restarts the others, in turn. A
      * site finishes the pass over its nodes that it has started within {@code duration}.
      */
-    void runMaintenance(Maintenance maintenance, boolean replacesNodes, long seed, Duration duration)
+    void runMaintenance(Maintenance maintenance, long seed, Duration duration)
             throws InterruptedException, ExecutionException {
         List<FaultStep> steps = new ArrayList<>(List.of(this::injectLinkFault));
         IntStream.range(0, Protocol.MAX_SITE_COUNT)
                 .mapToObj(this::listNodes)
                 .forEach(nodes -> steps.add(_ -> {
                     for (int index = 0; index < nodes.size(); index++) {
-                        if (replacesNodes && index % 2 == 0) {
+                        if (index % 2 == 0) {
                             maintenance.replaceNode(nodes.get(index));
                         } else {
                             maintenance.restartNode(nodes.get(index));

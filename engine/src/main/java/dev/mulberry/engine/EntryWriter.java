@@ -12,8 +12,8 @@ public final class EntryWriter {
     /** The length of an entry without commands. */
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH + EntryHeaderEncoder.BLOCK_LENGTH;
 
-    /** The rules version of the oldest release that can share a site with this one. */
-    public static final int MIN_RULES_VERSION = 2;
+    /** The rules version until all sites are upgraded. Every earlier release imports its events. */
+    public static final int MIN_RULES_VERSION = 3;
 
     /** The newest rules version that this release applies. */
     public static final int MAX_RULES_VERSION = EntryHeaderEncoder.SCHEMA_VERSION;

@@ -1,9 +1,11 @@
 package dev.mulberry.node;
 
 import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.control.RulesNegotiator;
+import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
@@ -68,7 +70,7 @@ public final class Node {
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
-        controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop));
+        controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop, fileSystem));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);
@@ -90,6 +92,10 @@ public final class Node {
             FileSystem fileSystem, int nodeId, SiteIdentity identity, Topology topology, NodeSettings settings)
             throws IOException {
         ReplicaStorage.bootstrap(fileSystem, nodeId, identity, topology, settings.logBytes());
+        if (identity.incarnation() == 0) {
+            // All sites of a new cluster run one release. A replacement site learns the version from the others.
+            RulesVersionFile.writeVersion(fileSystem, EntryWriter.MAX_RULES_VERSION);
+        }
     }
 
     /** Returns the loop that was given the context of {@code address}. */

@@ -9,6 +9,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ReferenceData;
@@ -85,7 +86,9 @@ class FormatFixtureTest {
                     .hasSize(POSTING_COUNT);
             assertThat(events).filteredOn(event -> event.type().equals("FILL")).hasSize(POSTING_COUNT);
         }
-        assertThat(cluster.getNodes()).allMatch(node -> node.getNode().isReady());
+        assertThat(cluster.getNodes())
+                .allMatch(node -> node.getNode().isReady())
+                .allMatch(node -> node.getShard(0).getEngine().getRulesVersion() == EntryWriter.MAX_RULES_VERSION);
         assertThat(cluster.getCoverage()).doesNotContainKeys("node.snapshots_damaged", "node.history_pages_fetched");
     }
 

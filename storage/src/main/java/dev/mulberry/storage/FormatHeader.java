@@ -3,6 +3,7 @@ package dev.mulberry.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -80,5 +81,25 @@ public record FormatHeader(String name, int magic, int version, int fieldBytes) 
             throw new CorruptDataException(name + " header at position " + position + " is damaged");
         }
         return fields;
+    }
+
+    /** Returns the fields of a file that consists of this header, as {@link #readFields} does. */
+    public ByteBuffer readFile(FileSystem fileSystem, String path) throws IOException {
+        try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+            return readFields(file, 0);
+        }
+    }
+
+    /** Atomically and durably replaces the file at {@code path} by one that consists of this header. */
+    public void replaceFile(FileSystem fileSystem, String path, UnaryOperator<ByteBuffer> fieldWriter)
+            throws IOException {
+        byte[] bytes = new byte[getSizeBytes()];
+        finishEncoding(fieldWriter.apply(beginEncoding(allocateBuffer())), bytes);
+        String partialPath = path + ".partial";
+        try (StorageFile file = fileSystem.open(partialPath, FileSystem.OpenMode.PACED)) {
+            file.write(0, bytes, 0, bytes.length);
+            file.sync();
+        }
+        fileSystem.move(partialPath, path);
     }
 }

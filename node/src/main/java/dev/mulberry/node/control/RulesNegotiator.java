@@ -1,65 +1,87 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.EntryWriter;
+import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
+
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.PeriodicService;
+import dev.mulberry.storage.FileSystem;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
-import java.util.SortedMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the newest version of the matching rules that every node of this site can apply, so that a site can be upgraded one
- * node at a time. A node stops at an entry of a newer version, and placement may give any node a replica of any shard.
+ * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
+ * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
+ * Other nodes adopt that decision, and each records it on its disk.
  *
- * <p>It asks all nodes of the site until, in one survey, all report this release's version. Release 0.3.0 refuses the
- * command, and so counts like a node that is down. Confined to the control loop.
+ * <p>A release that lacks a command refuses it, and so counts like a node that is down. Confined to the control loop.
  */
 public final class RulesNegotiator implements PeriodicService {
+    /** Returns the newest version that the node's release applies. */
     public static final String VERSION_COMMAND = "rules.version";
 
+    private static final String ACTIVE_VERSION_COMMAND = "rules.active";
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeContext node;
     private final LoopContext loop;
     private final ControlLoop control;
-    private @Nullable CompletableFuture<SortedMap<Integer, String>> survey;
+    private final FileSystem fileSystem;
     private long nextSurveyNanos;
 
-    /** Registers the command and a status section. The caller adds this service to {@code control}. */
-    public RulesNegotiator(NodeContext node, LoopContext loop, ControlLoop control) {
+    /** Reads the data directory, which blocks, and registers the commands. The caller adds this service to {@code control}. */
+    public RulesNegotiator(NodeContext node, LoopContext loop, ControlLoop control, FileSystem fileSystem)
+            throws IOException {
         this.node = node;
         this.loop = loop;
         this.control = control;
+        this.fileSystem = fileSystem;
+        node.raiseSiteRulesVersion(RulesVersionFile.loadVersion(fileSystem));
+        control.registerCommand(VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(MAX_RULES_VERSION));
         control.registerCommand(
-                VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(EntryWriter.MAX_RULES_VERSION));
+                ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
         control.addStatusSection("rules_version", node::getSiteRulesVersion);
     }
 
     @Override
     public long poll() {
-        if (survey != null && survey.isDone()) {
-            node.raiseSiteRulesVersion(findCommonVersion(survey.join()));
-            survey = null;
-        }
-        if (node.getSiteRulesVersion() == EntryWriter.MAX_RULES_VERSION) {
+        if (node.getSiteRulesVersion() == MAX_RULES_VERSION) {
             return NO_DEADLINE;
         }
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
         if (nowNanos >= nextSurveyNanos) {
             nextSurveyNanos = nowNanos + SURVEY_INTERVAL.toNanos();
-            survey = control.callNodes(node.getTopology().getNodeIds(node.getSite()), SURVEY_INTERVAL, VERSION_COMMAND);
+            startSurvey();
         }
         return nextSurveyNanos;
     }
 
-    /** Returns 0 if a node of the site has not answered. */
-    private int findCommonVersion(Map<Integer, String> versionsByNodeId) {
-        return node.getTopology().getNodeIds(node.getSite()).stream()
-                .mapToInt(nodeId -> Integer.parseInt(versionsByNodeId.getOrDefault(nodeId, "0")))
-                .reduce(EntryWriter.MAX_RULES_VERSION, Math::min);
+    private void startSurvey() {
+        List<Integer> nodeIds = node.getTopology().getNodeIds().stream()
+                .filter(nodeId -> !node.getReferenceData()
+                        .getSiteState(NodeId.getSite(nodeId))
+                        .retired())
+                .toList();
+        var _ = control.callNodes(nodeIds, SURVEY_INTERVAL, VERSION_COMMAND)
+                .thenAccept(versionsByNodeId -> raiseVersion(nodeIds.stream()
+                        .mapToInt(nodeId -> Integer.parseInt(versionsByNodeId.getOrDefault(nodeId, "0")))
+                        .min()
+                        .orElse(0)));
+        for (int nodeId : nodeIds) {
+            var _ = control.callNode(nodeId, SURVEY_INTERVAL, ACTIVE_VERSION_COMMAND)
+                    .thenAccept(version -> raiseVersion(Integer.parseInt(version)));
+        }
+    }
+
+    private void raiseVersion(int rulesVersion) {
+        if (rulesVersion > node.getSiteRulesVersion() && rulesVersion <= MAX_RULES_VERSION) {
+            node.raiseSiteRulesVersion(rulesVersion);
+            loop.getBackgroundExecutor()
+                    .execute(() -> RulesVersionFile.writeVersion(fileSystem, rulesVersion), () -> {});
+        }
     }
 }

@@ -5,7 +5,6 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FormatHeader;
-import dev.mulberry.storage.StorageFile;
 import dev.mulberry.storage.history.ShardHistory;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import dev.mulberry.storage.wal.WriteAheadLog;
@@ -21,20 +20,15 @@ public final class SiteIdentityFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityFile.class);
     private static final String QUARANTINE_DIRECTORY = "quarantine/unidentified/";
     private static final String PATH = "site-identity";
-    private static final String PARTIAL_PATH = PATH + ".partial";
     private static final FormatHeader FORMAT = new FormatHeader(PATH, 0x4449534D, 1, Integer.BYTES + Long.BYTES);
 
     private SiteIdentityFile() {}
 
     public static void writeIdentity(FileSystem fileSystem, SiteIdentity identity) throws IOException {
-        ByteBuffer fields = FORMAT.beginEncoding(FORMAT.allocateBuffer());
-        byte[] bytes = new byte[FORMAT.getSizeBytes()];
-        FORMAT.finishEncoding(fields.putInt(identity.incarnation()).putLong(identity.bootstrapId()), bytes);
-        try (StorageFile file = fileSystem.open(PARTIAL_PATH, FileSystem.OpenMode.PACED)) {
-            file.write(0, bytes, 0, bytes.length);
-            file.sync();
-        }
-        fileSystem.move(PARTIAL_PATH, PATH);
+        FORMAT.replaceFile(
+                fileSystem,
+                PATH,
+                fields -> fields.putInt(identity.incarnation()).putLong(identity.bootstrapId()));
     }
 
     /** Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0. */
@@ -44,8 +38,8 @@ public final class SiteIdentityFile {
                 return SiteIdentity.UNRECORDED;
             }
         } else {
-            try (StorageFile file = fileSystem.open(PATH, FileSystem.OpenMode.READ)) {
-                ByteBuffer fields = FORMAT.readFields(file, 0);
+            try {
+                ByteBuffer fields = FORMAT.readFile(fileSystem, PATH);
                 return new SiteIdentity(fields.getInt(), fields.getLong());
             } catch (CorruptDataException error) {
                 LOGGER.warn(

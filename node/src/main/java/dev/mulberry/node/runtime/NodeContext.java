@@ -58,7 +58,7 @@ public final class NodeContext {
         this.siteIncarnation = siteIncarnation;
     }
 
-    /** Returns the newest rules version that every node of this site is known to apply. */
+    /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */
     public int getSiteRulesVersion() {
         return siteRulesVersion;
     }

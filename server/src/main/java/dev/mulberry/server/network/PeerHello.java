@@ -27,8 +27,8 @@ record PeerHello(
 
     private static final int MAGIC = 0x4D425052;
 
-    /** The version of this message and of {@link PeerFrames}. Messages between loops have their own. */
-    private static final int VERSION = 2;
+    /** Used within a site. It covers this message, {@link PeerFrames} and the snapshots that nodes send each other. */
+    private static final int VERSION = 3;
 
     /** Used between sites, which are upgraded one at a time. */
     private static final int VERSION_WITHOUT_IDENTITY = 1;
@@ -60,7 +60,8 @@ record PeerHello(
         }
         int version = input.readUnsignedShortLE();
         if (version != VERSION && version != VERSION_WITHOUT_IDENTITY) {
-            throw new ProtocolException("the peer uses transport version " + version + ", not " + VERSION);
+            throw new ProtocolException("the peer uses transport version " + version + ", not " + VERSION
+                    + ", so it runs another release. Upgrade all nodes of a site together");
         }
         PeerHello hello = new PeerHello(
                 input.readUnsignedByte(),

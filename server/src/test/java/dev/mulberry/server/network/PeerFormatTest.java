@@ -86,6 +86,14 @@ class PeerFormatTest {
     }
 
     @Test
+    void rejectsANodeOfTheSameSiteThatCannotReadThisReleasesSnapshots() {
+        ByteBuf bytes = HELLO.encode(Unpooled.buffer()).setShortLE(Integer.BYTES, 2);
+
+        assertThat(PeerHello.isReadable(bytes)).isTrue();
+        assertThatThrownBy(() -> PeerHello.decode(bytes)).hasMessageContaining("Upgrade all nodes of a site together");
+    }
+
+    @Test
     void rejectsADamagedHelloOrReturnsOneThatRoutes() {
         Random random = new Random(2);
         int rejectedCount = 0;

@@ -5,43 +5,80 @@ import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.control.RulesNegotiator;
+import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.storage.file.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
 
 class RulesUpgradeScenarioTest extends Scenario {
     @Test
-    void idleShardMovesToNewRulesOnlyOnceEveryNodeOfItsSiteAppliesThem() {
-        simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(4, 3, 3), 1, null);
-        Fault oldRelease = dropVersionCallsTo("a4");
+    void newClusterUsesTheNewestRulesWithoutASurvey() {
+        simulation = new Simulation(ClusterSettings.DEFAULT, 1, null);
+        dropVersionCallsOf("c3");
         startCluster(simulation);
-        postOffer(connectDealer("a"), 90);
-        runForMillis(5_000);
-        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MIN_RULES_VERSION);
-        assertThat(getEngine("b").getRulesVersion()).isEqualTo(MAX_RULES_VERSION);
 
-        oldRelease.heal();
-        runForMillis(2_000);
-
-        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MAX_RULES_VERSION);
+        assertRulesVersion(MAX_RULES_VERSION, "a", "b", "c");
     }
 
     @Test
-    void restartedLeaderKeepsTheLoggedRulesWhileANodeDoesNotAnswer() {
-        startCluster();
-        dropVersionCallsTo("a3");
-        cyclePower("a");
-        runForMillis(3_000);
-
+    void idleShardsMoveToNewRulesOnlyOnceEveryNodeOfEverySiteAppliesThem() {
+        Fault oldRelease = startUpgradeExceptOn("c4");
         postOffer(connectDealer("a"), 90);
+        runForMillis(5_000);
+        assertRulesVersion(MIN_RULES_VERSION, "a", "b", "c");
 
-        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MAX_RULES_VERSION);
+        oldRelease.heal();
+        runForMillis(2_500);
+
+        assertRulesVersion(MAX_RULES_VERSION, "a", "b", "c");
     }
 
-    private Fault dropVersionCallsTo(String nodeName) {
+    @Test
+    void retiredSiteDoesNotDelayNewRules() {
+        startUpgradeExceptOn("c1");
+        destroySite("c");
+        runForMillis(3_000);
+        assertRulesVersion(MIN_RULES_VERSION, "a", "b");
+
+        runCommand("a", "site.retire", "c");
+        runForMillis(2_500);
+
+        assertRulesVersion(MAX_RULES_VERSION, "a", "b");
+    }
+
+    @Test
+    void decisionSurvivesRestartsAndAnEmptyDiskWhileANodeDoesNotAnswer() {
+        startUpgradeExceptOn("c4").heal();
+        runForMillis(2_500);
+        dropVersionCallsOf("c4");
+
+        simulation.getLiveSiteNames().forEach(this::cyclePower);
+        runForMillis(3_000);
+        restartOnDisk(getNode("a2"), new MemoryFileSystem());
+        runForMillis(3_000);
+
+        assertThat(simulation.getLiveNodes())
+                .allMatch(node -> node.getNode().getContext().getSiteRulesVersion() == MAX_RULES_VERSION);
+    }
+
+    /** Starts nodes whose directories are those of an older release, and of which one seems to run it still. */
+    private Fault startUpgradeExceptOn(String nodeName) {
+        simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4), 1, null);
+        simulation.getLiveNodes().forEach(node -> node.getDisk().setContents(RulesVersionFile.PATH, new byte[0]));
+        Fault oldRelease = dropVersionCallsOf(nodeName);
+        startCluster(simulation);
+        return oldRelease;
+    }
+
+    private void assertRulesVersion(int expectedVersion, String... sites) {
+        assertThat(sites).extracting(site -> getEngine(site).getRulesVersion()).containsOnly(expectedVersion);
+    }
+
+    private Fault dropVersionCallsOf(String nodeName) {
         int nodeId = getNode(nodeName).getId();
-        return dropMessages(message -> message.getDestinationNodeId() == nodeId
+        return dropMessages(message -> (message.getSourceNodeId() == nodeId || message.getDestinationNodeId() == nodeId)
                 && message.bytes()
                         .getStringWithoutLengthAscii(0, message.bytes().capacity())
                         .contains(RulesNegotiator.VERSION_COMMAND));
