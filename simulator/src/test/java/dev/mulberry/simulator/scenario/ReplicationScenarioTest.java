@@ -186,7 +186,9 @@ class ReplicationScenarioTest extends Scenario {
 
         for (String successor : List.of("a2", "a3", "a1")) {
             SimulatedNode leader = awaitLeader("a");
-            getRaftGroup(leader.getName()).transferLeadership(NodeId.parseName(successor));
+            simulation.runUntil(
+                    "the leader accepts the handover",
+                    () -> getRaftGroup(leader.getName()).transferLeadership(NodeId.parseName(successor)));
             leader.getShard(0).requestPoll();
             simulation.runUntil(
                     "the successor leads", () -> getNode(successor).getShard(0).isLeader());
