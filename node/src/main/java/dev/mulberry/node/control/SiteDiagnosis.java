@@ -1,13 +1,11 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.clock.ReferenceSource;
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -62,13 +60,8 @@ final class SiteDiagnosis {
 
     private static List<String> listNodeProblems(NodeStatus node) {
         List<String> problems = new ArrayList<>();
-        if (node.clock().source() == ReferenceSource.NONE) {
-            problems.add("it has no reference time and stamps nothing. Check its links to the other nodes or to NTP.");
-        } else if (!node.clock().mayStamp()) {
-            problems.add("its clock is "
-                    + TimeUnit.NANOSECONDS.toMillis(node.clock().offsetNanos()) + " ms off, with an uncertainty of "
-                    + TimeUnit.NANOSECONDS.toMillis(node.clock().uncertaintyNanos())
-                    + " ms, so it stamps nothing. Correct the clock; the node then resumes by itself.");
+        if (!node.clock().mayStamp()) {
+            problems.add(node.clock().describeFailure());
         }
         if (node.diskNearlyFull()) {
             problems.add(

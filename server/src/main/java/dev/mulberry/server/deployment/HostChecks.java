@@ -1,9 +1,9 @@
 package dev.mulberry.server.deployment;
 
 import static dev.mulberry.server.deployment.Finding.failUnless;
+import static dev.mulberry.server.deployment.Finding.formatMillis;
 import static dev.mulberry.server.deployment.Finding.warnUnless;
 
-import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.server.SystemTimeSource;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
 /** Checks that this host can run a node. It is safe beside a running node, and contacts only configured addresses. */
@@ -35,7 +34,6 @@ public final class HostChecks {
     private static final String PROBE_FILE = "doctor-probe";
     private static final int PROBE_WRITE_COUNT = 500;
     private static final Duration MAX_SYNC_P99 = Duration.ofMillis(2);
-    private static final Duration MAX_CLOCK_OFFSET = Duration.ofMillis(300);
     private static final Duration MIN_CERTIFICATE_LIFETIME = Duration.ofDays(90);
     private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(2);
     private static final int MIN_CONNECTION_COUNT = 10_000;
@@ -121,8 +119,7 @@ public final class HostChecks {
     }
 
     private void checkClock() throws InterruptedException {
-        int serverCount = cluster.ntpServers().size();
-        if (serverCount == 0) {
+        if (cluster.ntpServers().isEmpty()) {
             findings.add(warnUnless(
                     false, "clock", "no ntp_servers, so nodes compare clocks only with each other", "set ntp_servers"));
             return;
@@ -130,20 +127,7 @@ public final class HostChecks {
         TimeSource timeSource = new SystemTimeSource();
         try (NtpClient client = new NtpClient(cluster.ntpServers(), timeSource)) {
             Thread.sleep(NETWORK_TIMEOUT);
-            List<TimeEstimate> samples = client.getSamples().getFreshSamples(timeSource.getRawMonotonicNanos());
-            findings.add(failUnless(
-                    samples.size() > serverCount / 2,
-                    "NTP",
-                    samples.size() + " of " + serverCount + " servers answered",
-                    "check ntp_servers and UDP port 123"));
-            for (TimeEstimate sample : samples) {
-                long offsetNanos = timeSource.getWallNanos() - sample.getTimeAt(timeSource.getRawMonotonicNanos());
-                findings.add(warnUnless(
-                        Math.abs(offsetNanos) <= MAX_CLOCK_OFFSET.toNanos(),
-                        "clock",
-                        formatMillis(offsetNanos) + " from an NTP server",
-                        "synchronize it, because the node stops stamping at 500 ms"));
-            }
+            findings.addAll(NtpChecks.checkSamples(client.getSamples(), timeSource));
         }
     }
 
@@ -198,9 +182,5 @@ public final class HostChecks {
         } catch (IOException _) {
             return false;
         }
-    }
-
-    private static String formatMillis(long nanos) {
-        return String.format(Locale.ROOT, "%.2f ms", nanos / 1e6);
     }
 }
