@@ -74,6 +74,15 @@ Only being behind counts, because a suspension never moves a clock ahead: two su
 Rejected: stopping on the timestamp of one imported event. It would react within a few milliseconds under load, but one faulty
 site could then stop the other two. No check closes the window entirely, since a resumed site can fill before any packet arrives.
 
+## Rate-limiting NTP servers
+
+A `RATE` reply doubled the poll interval for good, while samples expired after 150 s. With 2% of polls limited, the interval reached
+1,024 s, a majority of servers was rarely fresh at once, and stamping stopped after 12 to 36 hours in 11 of 30 seeds of virtual time.
+
+Two changes, since neither suffices: four samples in a row halve the interval, and a sample lasts two intervals longer. Halving after
+every sample would send every second request over a strict server's limit. One long lifetime for all samples would hide dead servers
+for over half an hour. A sample that is 1,024 s old has 51 ms more uncertainty.
+
 ## What remains
 
 A clock that drifts slowly moves its group's median until it passes a neighbour. In a one-site cluster at

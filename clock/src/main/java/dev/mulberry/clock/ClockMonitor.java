@@ -104,8 +104,7 @@ public final class ClockMonitor {
      * site's median counts as uncertainty. Adopting that median instead would keep the site from following its servers.
      */
     private boolean adoptNtpMedian(List<Integer> siteNodeIds, long nowNanos) {
-        TimeEstimate measured = REFERENCE_MEDIAN.findMedian(
-                ntpSamples.getFreshSamples(nowNanos), ntpSamples.getServerCount(), reference);
+        TimeEstimate measured = ntpSamples.findMedian(nowNanos, reference);
         if (measured == null) {
             return false;
         }

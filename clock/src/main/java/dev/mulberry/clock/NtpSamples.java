@@ -1,8 +1,10 @@
 package dev.mulberry.clock;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +13,16 @@ public final class NtpSamples {
     /** Several poll intervals, so that a few lost datagrams do not start a holdover. */
     private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(150);
 
+    /** Estimates of one and the same time agree only if their intervals overlap. */
+    private static final ClockMedian SERVER_MEDIAN = new ClockMedian(0);
+
     private final AtomicReferenceArray<@Nullable TimeEstimate> samplesByServer;
+    private final AtomicLongArray backoffNanosByServer;
 
     /** With a {@code serverCount} of zero, reference time comes from the cluster's own clocks. */
     public NtpSamples(int serverCount) {
         samplesByServer = new AtomicReferenceArray<>(serverCount);
+        backoffNanosByServer = new AtomicLongArray(serverCount);
     }
 
     public void recordSample(int serverIndex, TimeEstimate sample) {
@@ -23,7 +30,17 @@ public final class NtpSamples {
         samplesByServer.set(serverIndex, previous == null ? sample : previous.refineWith(sample));
     }
 
-    int getServerCount() {
+    /** Records by how much a server's rate limit has lengthened the poll interval, so that its sample lasts until the next. */
+    public void setBackoff(int serverIndex, Duration backoff) {
+        backoffNanosByServer.set(serverIndex, backoff.toNanos());
+    }
+
+    /** Returns the median of the servers, or null unless a majority of them answered recently and agree. */
+    public @Nullable TimeEstimate findMedian(long nowNanos, @Nullable TimeEstimate previousReference) {
+        return SERVER_MEDIAN.findMedian(getFreshSamples(nowNanos), getServerCount(), previousReference);
+    }
+
+    public int getServerCount() {
         return samplesByServer.length();
     }
 
@@ -32,7 +49,9 @@ public final class NtpSamples {
         List<TimeEstimate> samples = new ArrayList<>();
         for (int serverIndex = 0; serverIndex < samplesByServer.length(); serverIndex++) {
             TimeEstimate sample = samplesByServer.get(serverIndex);
-            if (sample != null && nowNanos - sample.monotonicNanos() <= SAMPLE_LIFETIME_NANOS) {
+            // Intervals that double add up to less than twice the last one.
+            long lifetimeNanos = SAMPLE_LIFETIME_NANOS + 2 * backoffNanosByServer.get(serverIndex);
+            if (sample != null && nowNanos - sample.monotonicNanos() <= lifetimeNanos) {
                 samples.add(sample.advanceTo(nowNanos));
             }
         }

@@ -17,8 +17,7 @@ public final class NtpClient implements AutoCloseable {
     public NtpClient(List<InetSocketAddress> servers, TimeSource timeSource) {
         samples = new NtpSamples(servers.size());
         threads = IntStream.range(0, servers.size())
-                .mapToObj(index ->
-                        new NtpPoller(servers.get(index), timeSource, sample -> samples.recordSample(index, sample)))
+                .mapToObj(index -> new NtpPoller(servers.get(index), timeSource, samples, index))
                 .map(poller -> Thread.ofVirtual().name("ntp-client").start(() -> pollUntilStopped(poller)))
                 .toList();
     }

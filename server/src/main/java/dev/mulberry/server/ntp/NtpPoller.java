@@ -1,5 +1,6 @@
 package dev.mulberry.server.ntp;
 
+import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.clock.SntpCodec;
 import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,19 +29,25 @@ final class NtpPoller {
     /** Limits the backoff from a silent server, since a node that starts without reference time cannot stamp. */
     private static final Duration MAX_RETRY_INTERVAL = Duration.ofSeconds(64);
 
+    /** Each RATE reply doubles the poll interval, and this many samples in a row halve it again. */
+    private static final int RECOVERY_SAMPLE_COUNT = 4;
+
     private static final int REPLY_TIMEOUT_MILLIS = 1000;
 
     private final InetSocketAddress server;
     private final TimeSource timeSource;
-    private final Consumer<TimeEstimate> sampleConsumer;
+    private final NtpSamples samples;
+    private final int serverIndex;
     private final SecureRandom random = new SecureRandom();
     private Duration pollInterval = POLL_INTERVAL;
     private Duration retryInterval = POLL_INTERVAL;
+    private int sampleCountAtInterval;
 
-    NtpPoller(InetSocketAddress server, TimeSource timeSource, Consumer<TimeEstimate> sampleConsumer) {
+    NtpPoller(InetSocketAddress server, TimeSource timeSource, NtpSamples samples, int serverIndex) {
         this.server = server;
         this.timeSource = timeSource;
-        this.sampleConsumer = sampleConsumer;
+        this.samples = samples;
+        this.serverIndex = serverIndex;
     }
 
     /** Makes one exchange and returns the delay before the next, or nothing if the server has denied access. */
@@ -74,16 +80,35 @@ final class NtpPoller {
     private Optional<Duration> handleReply(SntpCodec.Reply reply, long sentNanos, long receivedNanos) {
         switch (reply) {
             case SntpCodec.ServerTime time ->
-                sampleConsumer.accept(
+                recordSample(
                         TimeEstimate.ofRoundTrip(sentNanos, receivedNanos, time.timeNanos(), time.uncertaintyNanos()));
             case SntpCodec.Invalid invalid ->
                 LOG.warn("Ignored a reply from NTP server {}: {}", server, invalid.reason());
-            case SntpCodec.RateExceeded() -> pollInterval = doubleInterval(pollInterval, MAX_POLL_INTERVAL);
+            case SntpCodec.RateExceeded() -> {
+                setPollInterval(doubleInterval(pollInterval, MAX_POLL_INTERVAL));
+                LOG.info(
+                        "NTP server {} limits the request rate, so the next poll is in {} s",
+                        server,
+                        pollInterval.toSeconds());
+            }
             case SntpCodec.AccessDenied() -> {
                 LOG.error("NTP server {} denied access and will not be polled again", server);
                 return Optional.empty();
             }
         }
         return Optional.of(pollInterval);
+    }
+
+    private void recordSample(TimeEstimate sample) {
+        samples.recordSample(serverIndex, sample);
+        if (++sampleCountAtInterval == RECOVERY_SAMPLE_COUNT) {
+            setPollInterval(Collections.max(List.of(pollInterval.dividedBy(2), POLL_INTERVAL)));
+        }
+    }
+
+    private void setPollInterval(Duration interval) {
+        pollInterval = interval;
+        sampleCountAtInterval = 0;
+        samples.setBackoff(serverIndex, interval.minus(POLL_INTERVAL));
     }
 }

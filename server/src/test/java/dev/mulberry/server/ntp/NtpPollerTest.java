@@ -2,6 +2,7 @@ package dev.mulberry.server.ntp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
 import java.io.IOException;
@@ -12,9 +13,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -25,18 +25,29 @@ import org.junit.jupiter.api.Test;
 class NtpPollerTest {
     private static final long SERVER_EPOCH_SECONDS = 1_800_000_000L;
 
-    private final List<TimeEstimate> samples = new ArrayList<>();
+    private final NtpSamples samples = new NtpSamples(1);
+    private long nowNanos = 7;
     private DatagramSocket serverSocket;
     private NtpPoller poller;
 
-    private record FrozenClocks(long getWallNanos, long getMonotonicNanos) implements TimeSource {}
+    private final class VirtualClocks implements TimeSource {
+        @Override
+        public long getWallNanos() {
+            return 0;
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return nowNanos;
+        }
+    }
 
     @BeforeEach
     void openServer() throws IOException {
         serverSocket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
         serverSocket.setSoTimeout(30_000);
         poller = new NtpPoller(
-                (InetSocketAddress) serverSocket.getLocalSocketAddress(), new FrozenClocks(0, 7), samples::add);
+                (InetSocketAddress) serverSocket.getLocalSocketAddress(), new VirtualClocks(), samples, 0);
     }
 
     @AfterEach
@@ -47,20 +58,44 @@ class NtpPollerTest {
     @Test
     void recordsTheServerTime() throws IOException {
         assertThat(answerOnePoll(_ -> {})).contains(NtpPoller.POLL_INTERVAL);
-        assertThat(samples).containsExactly(new TimeEstimate(7, SERVER_EPOCH_SECONDS * 1_000_000_000L, 0));
+        assertThat(samples.getFreshSamples(nowNanos))
+                .containsExactly(new TimeEstimate(7, SERVER_EPOCH_SECONDS * 1_000_000_000L, 0));
     }
 
     @Test
     void ignoresAReplyToAnotherRequest() throws IOException {
         assertThat(answerOnePoll(reply -> reply.putLong(24, ~reply.getLong(24))))
                 .isPresent();
-        assertThat(samples).isEmpty();
+        assertThat(samples.getFreshSamples(nowNanos)).isEmpty();
     }
 
     @Test
     void doublesTheIntervalWhenTheServerLimitsTheRate() throws IOException {
         assertThat(answerOnePoll(reply -> putKissCode(reply, "RATE"))).contains(Duration.ofSeconds(32));
-        assertThat(samples).isEmpty();
+        assertThat(samples.getFreshSamples(nowNanos)).isEmpty();
+    }
+
+    @Test
+    void keepsItsSampleThroughTheLongestIntervalAndReturnsToTheShortest() throws IOException {
+        advanceToNextPoll(false);
+        for (int expectedSeconds = 32; expectedSeconds <= 1024; expectedSeconds *= 2) {
+            assertThat(advanceToNextPoll(true)).hasSeconds(expectedSeconds);
+        }
+        for (int i = 0; i < 23; i++) {
+            assertThat(advanceToNextPoll(false)).isGreaterThan(NtpPoller.POLL_INTERVAL);
+        }
+
+        assertThat(advanceToNextPoll(false)).isEqualTo(NtpPoller.POLL_INTERVAL);
+        assertThat(samples.getFreshSamples(nowNanos + Duration.ofSeconds(150).toNanos()))
+                .isEmpty();
+    }
+
+    @Test
+    void alwaysHasASampleOfAServerThatLimitsTwoPercentOfPolls() throws IOException {
+        Random random = new Random(1);
+        while (nowNanos < Duration.ofHours(36).toNanos()) {
+            advanceToNextPoll(random.nextInt(50) == 0);
+        }
     }
 
     @Test
@@ -71,13 +106,22 @@ class NtpPollerTest {
     @Test
     void keepsPollingAfterATimeout() {
         assertThat(poller.pollServer()).contains(NtpPoller.POLL_INTERVAL);
-        assertThat(samples).isEmpty();
+        assertThat(samples.getFreshSamples(nowNanos)).isEmpty();
     }
 
     @Test
     void backsOffFromASilentServer() {
         assertThat(poller.pollServer()).contains(Duration.ofSeconds(16));
         assertThat(poller.pollServer()).contains(Duration.ofSeconds(32));
+    }
+
+    /** Answers one poll, asserts that a sample lasts until the next, and returns the interval. */
+    private Duration advanceToNextPoll(boolean isRateLimited) throws IOException {
+        Duration interval = answerOnePoll(isRateLimited ? reply -> putKissCode(reply, "RATE") : _ -> {})
+                .orElseThrow();
+        nowNanos += interval.toNanos();
+        assertThat(samples.findMedian(nowNanos, null)).isNotNull();
+        return interval;
     }
 
     private Optional<Duration> answerOnePoll(Consumer<ByteBuffer> replyEditor) throws IOException {
