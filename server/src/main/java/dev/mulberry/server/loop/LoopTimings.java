@@ -7,6 +7,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
 /** Where one loop's time goes. The loop's thread records, and any thread may read. */
+@SuppressWarnings("EnumOrdinal")
 public final class LoopTimings {
 
     private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
