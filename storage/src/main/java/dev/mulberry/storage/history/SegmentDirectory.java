@@ -10,9 +10,13 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The segment files of one origin log, oldest first. Each change to the set is durable when its method returns. */
 final class SegmentDirectory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDirectory.class);
+
     /** Its presence makes the next start verify the whole log. */
     private static final String DAMAGE_MARKER = "/damaged";
 
@@ -80,10 +84,32 @@ final class SegmentDirectory {
     }
 
     void archiveFirstSegment(long lastIndex) throws IOException {
-        Segment segment = segments.removeFirst();
+        Segment segment = segments.getFirst();
         fileSystem.move(
                 segment.formatPath(directory),
                 getArchiveDirectory() + "/" + ArchivedSegment.formatFileName(segment, lastIndex));
+        segments.removeFirst();
+    }
+
+    /**
+     * Returns false, and keeps the segment, if the archive does not take it. The nodes of a site may share one archive
+     * volume, so its failure must not stop them.
+     */
+    boolean tryArchiveFirstSegment(long lastIndex) throws IOException {
+        try {
+            archiveFirstSegment(lastIndex);
+            return true;
+        } catch (IOException e) {
+            if (!fileSystem.exists(segments.getFirst().formatPath(directory))) {
+                throw e;
+            }
+            LOGGER.warn(
+                    "cannot write to {}, so expired segments stay in {} until the next snapshot: {}",
+                    getArchiveDirectory(),
+                    directory,
+                    e.toString());
+            return false;
+        }
     }
 
     /** Sets a segment aside instead of deleting it, in case no peer has an intact copy of its events. */

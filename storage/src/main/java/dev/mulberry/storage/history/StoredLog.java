@@ -81,7 +81,9 @@ final class StoredLog {
         while (segments.size() > 1
                 && segments.get(1).previous().index() <= maxIndex
                 && segments.get(1).timestampBound() <= maxTimestamp) {
-            directory.archiveFirstSegment(getLastIndex(0));
+            if (!directory.tryArchiveFirstSegment(getLastIndex(0))) {
+                break;
+            }
         }
         return getStartPosition();
     }
