@@ -11,7 +11,10 @@ final class LocalClusterShape {
     @Option(names = "--sites", paramLabel = "1|3", description = "Default: ${DEFAULT-VALUE}.")
     private int siteCount = 3;
 
-    @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--nodes-per-site",
+            paramLabel = "N",
+            description = "With fewer than 3, each shard has one replica per site. Default: ${DEFAULT-VALUE}.")
     private int nodesPerSite = 3;
 
     @Option(names = "--shards", paramLabel = "N", description = "1 to 64. Default: ${DEFAULT-VALUE}.")
@@ -30,6 +33,7 @@ final class LocalClusterShape {
         LocalClusterOptions.Builder builder = LocalClusterOptions.builder(directory)
                 .siteCount(siteCount)
                 .nodesPerSite(nodesPerSite)
+                .replicaCount(nodesPerSite < 3 ? 1 : 3)
                 .shardCount(shardCount)
                 .basePort(basePort);
         nodeSettings.forEach(builder::nodeSetting);

@@ -38,6 +38,9 @@ public record LocalClusterOptions(
         if (siteCount != 1 && siteCount != NodeId.MAX_SITE_COUNT) {
             throw new IllegalArgumentException("a cluster has 1 or 3 sites, not " + siteCount);
         }
+        if (nodesPerSite < 1) {
+            throw new IllegalArgumentException("a site has at least 1 node, not " + nodesPerSite);
+        }
     }
 
     /** Returns a builder for three sites of three nodes, 70 ms apart, with clocks up to 300 ms off. */
