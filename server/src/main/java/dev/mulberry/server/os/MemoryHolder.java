@@ -19,6 +19,10 @@ import java.util.List;
  * priority. The <em>holder</em> is a child process that shares the address space and the descriptor table, so both
  * outlive the node. When the node has exited, it closes the descriptors in the right order, and then exits too.
  *
+ * <p>When process 1 of a container exits, Linux kills the holder before it can close anything. There the holder shares only
+ * the memory, so that the node's own exit closes the sockets without first freeing it. It then has a copy of the
+ * descriptor table, and must be started before the node opens a socket or locks a file.
+ *
  * <p>The holder cannot run Java. Its program is a chain of system calls, linked with {@code makecontext(3)}.
  * journal/failure-detection.md has the measurements.
  */
@@ -76,7 +80,7 @@ public final class MemoryHolder {
                 FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS),
                 LIBC.findOrThrow("setcontext"),
                 allocateStack().asSlice(STACK_BYTES),
-                CLONE_VM | CLONE_FILES | SIGCHLD,
+                CLONE_VM | SIGCHLD | (ProcessHandle.current().pid() == 1 ? 0 : CLONE_FILES),
                 context);
         return processId > 0;
     }
