@@ -3,6 +3,8 @@ package dev.mulberry.cli;
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.deployment.NativeLibraries;
+import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -55,6 +57,7 @@ final class FixCommand implements Callable<Integer> {
                     "--cancel-on-disconnect-ms must not be negative: " + cancelOnDisconnectMillis);
         }
         ClusterConfiguration cluster = site.readCluster();
+        NativeLibraries.loadLibraries(DurableFiles.createPrivateDirectory(dataDirectory));
         FixSettings settings = new FixSettings(
                 new InetSocketAddress(host, port),
                 certificateFile,

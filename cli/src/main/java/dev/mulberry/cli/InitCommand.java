@@ -4,7 +4,10 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.deployment.DeploymentFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,9 +30,23 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--rotate-operator-secret", description = "Also replace the secret of the account 'operator'.")
     private boolean rotateOperatorSecret;
 
+    @Option(
+            names = "--replace-key",
+            paramLabel = "NODE",
+            description = "Also give this node a new key, and revoke its old one.")
+    private List<String> replacedNodeNames = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         ClusterConfiguration cluster = DeploymentFiles.writeFiles(clusterFile, outputDirectory);
+        for (String nodeName : replacedNodeNames) {
+            DeploymentFiles.replaceNodeKey(cluster, nodeName);
+        }
+        if (Files.exists(cluster.getRevokedKeysFile())) {
+            System.out.println(cluster.getRevokedKeysFile()
+                    + " lists the replaced keys. Restart their nodes with the new keys first,"
+                    + " and then copy that file to /etc/mulberry on every host.");
+        }
         if (rotateOperatorSecret) {
             DeploymentFiles.rotateOperatorSecret(cluster);
             System.out.println("Replaced " + cluster.getOperatorSecretFile() + ". Copy " + cluster.getOperatorHashFile()

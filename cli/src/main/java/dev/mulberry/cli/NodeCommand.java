@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs or prepares one node of a real deployment. */
 @Command(
@@ -28,13 +30,23 @@ import picocli.CommandLine.Option;
             PlacementCommands.AttestCommand.class
         })
 final class NodeCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
     @Mixin
     private final NodeSelection selection = new NodeSelection();
 
     @Override
     public Integer call() throws IOException {
-        ClusterConfiguration cluster = selection.readCluster();
-        NodeConfiguration node = selection.getNode(cluster);
+        ClusterConfiguration cluster;
+        NodeConfiguration node;
+        try {
+            cluster = selection.readCluster();
+            node = selection.getNode(cluster);
+        } catch (IllegalArgumentException e) {
+            spec.commandLine().getErr().println("mulberry: " + e.getMessage());
+            return ServerProcess.CONFIGURATION_EXIT_STATUS;
+        }
         List<String> arguments = List.of(cluster.file().toString(), node.getName());
         // The JVM options are in the cluster file, which takes a JVM to read. Unlike a child, the replacement keeps
         // the process id, so signals and service managers reach the node itself.

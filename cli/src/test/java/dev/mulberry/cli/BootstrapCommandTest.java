@@ -42,6 +42,19 @@ class BootstrapCommandTest {
                 .isZero();
     }
 
+    @Test
+    void nodeExitsWith78IfItCannotUseTheClusterFile(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("cluster.toml");
+        assertThat(runCommand("node", "--config=" + file, "--name=a1")).isEqualTo(78);
+
+        Files.writeString(file, FIRST_CLUSTER);
+        assertThat(runCommand("node", "--config=" + file, "--name=a2")).isEqualTo(78);
+
+        Files.writeString(file, FIRST_CLUSTER.replace("64", "1"));
+        assertThat(runCommand("node", "--config=" + file, "--name=a1")).isEqualTo(78);
+        assertThat(errors.toString()).contains("no such file", "has no node a2", "log_mib must be");
+    }
+
     private int runCommand(String... arguments) {
         return MulberryCommand.createCommandLine()
                 .setErr(new PrintWriter(errors))

@@ -7,25 +7,31 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.network.PeerDirectory;
+import dev.mulberry.server.tls.RevokedKeys;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the cluster's nodes, their addresses and the operator's secret, which change without a restart. */
+/** Follows the cluster's nodes, their addresses, revoked keys and the operator's secret, which change without a restart. */
 final class ClusterFileWatcher implements PeerDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFileWatcher.class);
     private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
 
     private final int localNodeId;
     private volatile ClusterConfiguration cluster;
+    private final Set<String> revokedKeyHashes = ConcurrentHashMap.newKeySet();
+    private boolean isRevokedKeysFileReadable = true;
     private long modificationTimeMillis;
     private long hashModificationTimeMillis;
 
     ClusterFileWatcher(ClusterConfiguration cluster, int localNodeId) {
         this.cluster = cluster;
         this.localNodeId = localNodeId;
+        reloadRevokedKeys();
     }
 
     @Override
@@ -36,6 +42,26 @@ final class ClusterFileWatcher implements PeerDirectory {
     @Override
     public Optional<InetSocketAddress> findPeerAddress(int nodeId) {
         return cluster.findNode(nodeId).map(node -> node.addresses().getPeerAddress(NodeId.getSite(localNodeId)));
+    }
+
+    @Override
+    public boolean isKeyRevoked(String keyHash) {
+        return revokedKeyHashes.contains(keyHash);
+    }
+
+    /** Only adds keys, so that a file that is being copied readmits none. */
+    void reloadRevokedKeys() {
+        try {
+            if (revokedKeyHashes.addAll(RevokedKeys.readHashes(cluster))) {
+                LOGGER.info("the number of revoked node keys is now {}", revokedKeyHashes.size());
+            }
+            isRevokedKeysFileReadable = true;
+        } catch (ConfigurationException e) {
+            if (isRevokedKeysFileReadable) {
+                LOGGER.error("keeping the previous revoked keys: {}", e.getMessage());
+            }
+            isRevokedKeysFileReadable = false;
+        }
     }
 
     /** Reads the file if it was modified, and returns whether the set of nodes changed. Ignores an invalid file. */

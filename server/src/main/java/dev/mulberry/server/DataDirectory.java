@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.deployment.DirectoryAccess;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.Closeable;
@@ -30,7 +31,8 @@ final class DataDirectory implements Closeable {
 
     /** Creates the directory if it is missing. The operating system releases the lock when the process ends. */
     static DataDirectory lockDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
-        Path directory = DurableFiles.createPrivateDirectory(node.dataDirectory());
+        Path directory = node.dataDirectory();
+        DirectoryAccess.prepareDirectory(directory);
         FileChannel lockChannel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         try {
             if (lockChannel.tryLock() == null) {

@@ -10,6 +10,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.deployment.NativeLibraries;
 import dev.mulberry.server.monitoring.LoadLogger;
 import dev.mulberry.server.monitoring.MonitoringServer;
 import dev.mulberry.server.monitoring.NodeMetrics;
@@ -20,6 +21,7 @@ import dev.mulberry.server.os.HugePages;
 import dev.mulberry.server.os.MemoryHolder;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.server.tls.ValidityPeriodException;
 import dev.mulberry.server.warmup.WarmUp;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.file.LocalFileSystem;
@@ -97,12 +99,18 @@ public final class ServerProcess {
     /** Runs the node until the process ends. */
     public void runNode(TimeSource timeSource) throws IOException, InterruptedException {
         LOGGER.info("starting node {} with {}", configuration.getName(), configuration.resources());
-        if (!MemoryHolder.startHolder()) {
+        if (configuration.resources().memoryHolder() && !MemoryHolder.startHolder()) {
             LOGGER.info(
                     "this system allows no memory holder, so peers will notice a crash of this node only by a timeout");
         }
-        try (var _ = DataDirectory.lockDirectory(cluster, configuration);
-                MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
+            NativeLibraries.loadLibraries(configuration.dataDirectory());
+            runServer(timeSource);
+        }
+    }
+
+    private void runServer(TimeSource timeSource) throws IOException, InterruptedException {
+        try (MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
                 HandshakeGroup handshakes =
                         new HandshakeGroup(configuration.resources().getHandshakeThreadCount())) {
@@ -123,14 +131,14 @@ public final class ServerProcess {
         }
     }
 
-    private NodeServer startServer(ServerEnvironment environment) throws IOException {
+    private NodeServer startServer(ServerEnvironment environment) throws IOException, InterruptedException {
         FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
         NodeConfig config = new NodeConfig(
                 configuration.nodeId(),
                 cluster.topology(),
                 configuration.resources().getNodeSettings(),
                 new SecretHash(cluster.readOperatorHash()));
-        NodeServer server = new NodeServer(config, fileSystem, NodeTls.read(cluster, configuration), environment);
+        NodeServer server = new NodeServer(config, fileSystem, waitForValidCertificate(), environment);
         String bindHost = configuration.addresses().bindHost();
         server.listenForPeers(
                 new InetSocketAddress(bindHost, configuration.addresses().peerPort()));
@@ -140,6 +148,22 @@ public final class ServerProcess {
         server.getNode().getContext().setWarmingUp(!bootstrapped);
         server.startThreads();
         return server;
+    }
+
+    /** A host may boot with a wrong clock, which its time daemon corrects later. */
+    private NodeTls waitForValidCertificate() throws InterruptedException {
+        while (true) {
+            try {
+                return NodeTls.read(cluster, configuration);
+            } catch (ValidityPeriodException e) {
+                Readiness current = Readiness.notReady(String.valueOf(e.getMessage()));
+                if (!current.equals(readiness)) {
+                    LOGGER.error("waiting for a valid certificate: {}", e.getMessage());
+                }
+                readiness = current;
+                Thread.sleep(CHECK_INTERVAL);
+            }
+        }
     }
 
     private void warmUp(NodeServer server, TimeSource timeSource) {
@@ -164,6 +188,7 @@ public final class ServerProcess {
         if (watcher.reloadFile()) {
             node.getContext().setTopology(watcher.getTopology());
         }
+        watcher.reloadRevokedKeys();
         watcher.reloadOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
         Readiness current = warmingUp ? Readiness.notReady("warming up") : Readiness.evaluateNode(node);
         if (current.ready() != readiness.ready()) {

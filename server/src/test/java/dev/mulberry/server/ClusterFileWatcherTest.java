@@ -43,6 +43,19 @@ class ClusterFileWatcherTest {
         assertThat(watcher.reloadOperatorHash()).isEmpty();
     }
 
+    @Test
+    void keepsAKeyRevokedWhileTheFileIsRewritten() throws IOException {
+        Path revokedKeysFile = ClusterConfiguration.read(file).getRevokedKeysFile();
+        String hash = "ab".repeat(32);
+        assertThat(watcher.isKeyRevoked(hash)).isFalse();
+
+        for (String text : new String[] {hash + " CN=a2\n", ""}) {
+            Files.writeString(revokedKeysFile, text);
+            watcher.reloadRevokedKeys();
+            assertThat(watcher.isKeyRevoked(hash)).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"not TOML", "cluster.shard_count = 8"})
     void keepsThePreviousNodesIfTheFileCannotBeUsed(String firstLine) throws IOException {

@@ -76,6 +76,11 @@ public record ClusterConfiguration(
         return file.resolveSibling(node.getName() + ".key");
     }
 
+    /** Returns the list of node keys that have been replaced. It does not exist until one has. */
+    public Path getRevokedKeysFile() {
+        return file.resolveSibling("revoked-keys");
+    }
+
     /** Returns the file with the secret of the operator account. No running node needs it. */
     public Path getOperatorSecretFile() {
         return file.resolveSibling("operator.secret");

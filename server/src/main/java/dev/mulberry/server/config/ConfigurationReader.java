@@ -132,6 +132,7 @@ final class ConfigurationReader {
                 section.getInt("gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), 1, MAX_LOOP_COUNT),
                 section.getBoolean("background_apply", coreCount >= NodeResources.MIN_BACKGROUND_APPLY_CORE_COUNT),
                 section.getBoolean("fast_failure_detection", false),
+                section.getBoolean("memory_holder", true),
                 section.getInt("heap_mib", 2560, 256, 1 << 20),
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
@@ -161,7 +162,8 @@ final class ConfigurationReader {
         } catch (URISyntaxException _) {
             throw section.createError(key, "must be a host name or IP address without a port, not '" + host + "'");
         }
-        return host;
+        // Certificates and TLS clients name a host without the brackets of a URL and without the root's dot.
+        return host.replaceAll("^\\[|]$|\\.$", "");
     }
 
     private static InetSocketAddress parseAddress(String text, int defaultPort) {

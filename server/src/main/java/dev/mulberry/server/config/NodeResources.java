@@ -17,6 +17,7 @@ public record NodeResources(
         int gatewayLoopCount,
         boolean backgroundApply,
         boolean fastFailureDetection,
+        boolean memoryHolder,
         int heapMebibytes,
         int logMebibytes,
         Duration historyRetention,

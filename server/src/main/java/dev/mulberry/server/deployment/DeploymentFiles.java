@@ -5,7 +5,9 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.ClusterCredentials;
+import dev.mulberry.server.tls.RevokedKeys;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,19 +40,26 @@ public final class DeploymentFiles {
             }
         }
         ClusterConfiguration cluster = ClusterConfiguration.read(Files.copy(clusterFile, file, REPLACE_EXISTING));
-        ClusterCredentials.createMissingFiles(cluster);
         for (NodeConfiguration node : cluster.nodes()) {
-            writeNodeDirectory(cluster, node);
+            revokeDeletedCertificate(cluster, node);
         }
+        ClusterCredentials.createMissingFiles(cluster);
+        writeNodeDirectories(cluster);
         return cluster;
     }
 
     /** Replaces the secret of the account {@code operator}, and its hash in each node's directory. */
     public static void rotateOperatorSecret(ClusterConfiguration cluster) throws IOException {
         ClusterCredentials.replaceOperatorSecret(cluster);
-        for (NodeConfiguration node : cluster.nodes()) {
-            writeNodeDirectory(cluster, node);
-        }
+        writeNodeDirectories(cluster);
+    }
+
+    /** Revokes the key of the node {@code nodeName}, and gives it a new key and certificate. */
+    public static void replaceNodeKey(ClusterConfiguration cluster, String nodeName) throws IOException {
+        RevokedKeys.revokeKey(
+                cluster, CertificateAuthority.readCertificate(cluster.getCertificateFile(cluster.getNode(nodeName))));
+        ClusterCredentials.createMissingFiles(cluster);
+        writeNodeDirectories(cluster);
     }
 
     public static Path getNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) {
@@ -63,6 +72,22 @@ public final class DeploymentFiles {
                 || Files.exists(getNodeDirectory(cluster, node).resolve(ADDED_FILE_NAME));
     }
 
+    /** A certificate that the operator deleted is replaced, and only its copy for the node still shows its key. */
+    private static void revokeDeletedCertificate(ClusterConfiguration cluster, NodeConfiguration node)
+            throws IOException {
+        Path file = cluster.getCertificateFile(node);
+        Path copy = getNodeDirectory(cluster, node).resolve(file.getFileName());
+        if (!Files.exists(file) && Files.exists(copy)) {
+            RevokedKeys.revokeKey(cluster, CertificateAuthority.readCertificate(copy));
+        }
+    }
+
+    private static void writeNodeDirectories(ClusterConfiguration cluster) throws IOException {
+        for (NodeConfiguration node : cluster.nodes()) {
+            writeNodeDirectory(cluster, node);
+        }
+    }
+
     private static void writeNodeDirectory(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
         Path directory = DurableFiles.createDirectories(getNodeDirectory(cluster, node));
         for (Path file : List.of(
@@ -71,6 +96,10 @@ public final class DeploymentFiles {
                 cluster.getOperatorHashFile(),
                 cluster.getCertificateFile(node))) {
             Files.copy(file, directory.resolve(file.getFileName()), REPLACE_EXISTING);
+        }
+        Path revokedKeysFile = cluster.getRevokedKeysFile();
+        if (Files.exists(revokedKeysFile)) {
+            Files.copy(revokedKeysFile, directory.resolve(revokedKeysFile.getFileName()), REPLACE_EXISTING);
         }
         Path keyFile = directory.resolve(cluster.getKeyFile(node).getFileName());
         Files.deleteIfExists(keyFile);

@@ -14,7 +14,6 @@ import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
-import dev.mulberry.storage.file.DurableFiles;
 import dev.mulberry.storage.file.LocalFileSystem;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
@@ -50,8 +49,9 @@ public final class HostChecks {
     public static List<Finding> checkHost(ClusterConfiguration cluster, NodeConfiguration node)
             throws IOException, InterruptedException {
         HostChecks checks = new HostChecks(cluster, node);
-        checks.checkCredentials();
+        // First, because it selects the directory of the native libraries that the other checks load.
         checks.checkDisk();
+        checks.checkCredentials();
         checks.checkClock();
         checks.checkProcessResources();
         checks.checkTcpSettings();
@@ -79,7 +79,9 @@ public final class HostChecks {
 
     private void checkDisk() {
         try {
-            FileSystem fileSystem = new LocalFileSystem(DurableFiles.createPrivateDirectory(node.dataDirectory()));
+            DirectoryAccess.prepareDirectory(node.dataDirectory());
+            NativeLibraries.loadLibraries(node.dataDirectory());
+            FileSystem fileSystem = new LocalFileSystem(node.dataDirectory());
             long usableMebibytes = fileSystem.getUsableBytes() >> 20;
             findings.add(failUnless(
                     usableMebibytes > 2L * node.resources().logMebibytes(),
@@ -93,6 +95,8 @@ public final class HostChecks {
                     "p50 " + formatMillis(syncNanos.getValueAtPercentile(50)) + ", p99 "
                             + formatMillis(syncNanos.getValueAtPercentile(99)),
                     "every fill waits for it, so use a local SSD with power-loss protection"));
+        } catch (ConfigurationException e) {
+            findings.add(new Finding(Finding.Severity.ERROR, "disk", String.valueOf(e.getMessage())));
         } catch (IOException e) {
             findings.add(failUnless(false, "disk", e.toString(), "make data_directory writable for this user"));
         }

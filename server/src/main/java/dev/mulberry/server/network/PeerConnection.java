@@ -28,6 +28,7 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
 
     private final PeerTransport transport;
     private final int remoteAddress;
+    private final String remoteKeyHash;
     private final LoopCounts remoteLoopCounts;
     private final boolean outbound;
     private final LongAdder sentBytes;
@@ -46,10 +47,16 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     private int checksSinceRead;
     private int checksSinceWrite;
 
-    PeerConnection(PeerTransport transport, int remoteAddress, LoopCounts remoteLoopCounts, boolean outbound) {
+    PeerConnection(
+            PeerTransport transport,
+            int remoteAddress,
+            String remoteKeyHash,
+            LoopCounts remoteLoopCounts,
+            boolean outbound) {
         super(transport.getThread());
         this.transport = transport;
         this.remoteAddress = remoteAddress;
+        this.remoteKeyHash = remoteKeyHash;
         this.remoteLoopCounts = remoteLoopCounts;
         this.outbound = outbound;
         boolean sameSite = Address.getSite(remoteAddress) == Address.getSite(thread.getAddress());
@@ -74,9 +81,11 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         }
     }
 
-    /** Sends a keepalive if the connection is idle, and closes it if nothing arrives, as on a link that is cut. */
+    /** Sends a keepalive if the connection is idle. Closes it if its key is revoked, or nothing arrives, as on a cut link. */
     void checkLiveness() {
-        if (++checksSinceRead == timeoutCheckCount) {
+        if (transport.isKeyRevoked(remoteKeyHash)) {
+            close();
+        } else if (++checksSinceRead == timeoutCheckCount) {
             transport.getCounters().getCounter("peer_connections_timed_out").increment();
             close();
         } else if (++checksSinceWrite >= KEEPALIVE_CHECK_COUNT) {

@@ -10,4 +10,9 @@ public interface PeerDirectory {
 
     /** Resolves the peer address of {@code nodeId}. May block. */
     Optional<InetSocketAddress> findPeerAddress(int nodeId);
+
+    /** Returns whether the key with {@code keyHash} has been replaced, so that its holder is no peer. */
+    default boolean isKeyRevoked(String keyHash) {
+        return false;
+    }
 }

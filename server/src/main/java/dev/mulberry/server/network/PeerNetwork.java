@@ -11,6 +11,7 @@ import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.server.tls.RevokedKeys;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -34,8 +35,8 @@ import org.slf4j.event.Level;
  * Opens and authenticates a node's peer connections. Thread-safe.
  *
  * <p>A connection reaches a loop only if the other side has a certificate of the cluster's authority, the node that
- * the certificate names is in the {@link PeerDirectory}, and both agree on the number of sites and shards. Until then
- * the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate. Two nodes of
+ * the certificate names is in the {@link PeerDirectory}, its key is not revoked, and both agree on the number of sites
+ * and shards. Until then the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate. Two nodes of
  * one site must also pass the {@link SiteIdentityGuard}, after both have sent their hello.
  */
 public final class PeerNetwork {
@@ -79,6 +80,10 @@ public final class PeerNetwork {
         return directory.getTopology();
     }
 
+    boolean isKeyRevoked(String keyHash) {
+        return directory.isKeyRevoked(keyHash);
+    }
+
     /** Ends, on the link's thread, in {@link PeerLink#addConnection} or {@link PeerLink#onConnectFailed}. */
     void openConnection(PeerTransport transport, PeerLink link) {
         OutboundHandshake handshake = new OutboundHandshake(transport, link);
@@ -117,9 +122,20 @@ public final class PeerNetwork {
         return hello;
     }
 
-    private int authenticatePeer(Channel channel) throws IOException {
+    private static X509Certificate getPeerCertificate(Channel channel) throws IOException {
         SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
-        int nodeId = CertificateAuthority.getNodeId((X509Certificate) session.getPeerCertificates()[0]);
+        return (X509Certificate) session.getPeerCertificates()[0];
+    }
+
+    private static String hashPeerKey(Channel channel) throws IOException {
+        return RevokedKeys.hashKey(getPeerCertificate(channel));
+    }
+
+    private int authenticatePeer(Channel channel) throws IOException {
+        int nodeId = CertificateAuthority.getNodeId(getPeerCertificate(channel));
+        if (isKeyRevoked(hashPeerKey(channel))) {
+            throw new ProtocolException("the certificate of " + NodeId.formatName(nodeId) + " has a revoked key");
+        }
         if (nodeId == loops.getNodeId() || !getTopology().getNodeIds().contains(nodeId)) {
             throw new ProtocolException(
                     "the certificate names " + NodeId.formatName(nodeId) + ", which is not a peer in the cluster file");
@@ -168,7 +184,9 @@ public final class PeerNetwork {
             requireLoop(loops.getLoopCounts(), localAddress);
             PeerTransport transport = Objects.requireNonNull(
                     transportsByAddress.get(loops.getThread(localAddress).getAddress()));
-            handOver(channel, new PeerConnection(transport, remoteAddress, hello.loopCounts(), false));
+            handOver(
+                    channel,
+                    new PeerConnection(transport, remoteAddress, hashPeerKey(channel), hello.loopCounts(), false));
         }
 
         @Override
@@ -221,7 +239,7 @@ public final class PeerNetwork {
             LoopCounts loopCounts = hello.loopCounts();
             transport.getThread().execute(() -> transport.setLoopCounts(Address.getNodeId(remoteAddress), loopCounts));
             requireLoop(loopCounts, remoteAddress);
-            handOver(channel, new PeerConnection(transport, remoteAddress, loopCounts, true));
+            handOver(channel, new PeerConnection(transport, remoteAddress, hashPeerKey(channel), loopCounts, true));
         }
 
         @Override

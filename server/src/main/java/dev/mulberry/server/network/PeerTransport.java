@@ -73,6 +73,10 @@ final class PeerTransport implements Transport {
         loopCountsByNodeId[nodeId] = loopCounts;
     }
 
+    boolean isKeyRevoked(String keyHash) {
+        return network.isKeyRevoked(keyHash);
+    }
+
     void openConnection(PeerLink link) {
         network.openConnection(this, link);
     }

@@ -28,6 +28,7 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -92,35 +93,36 @@ public final class CertificateAuthority {
         return authority;
     }
 
-    /** Writes a new key and a certificate that names {@code node} and its host. */
-    public void issueCertificate(NodeConfiguration node, Path certificateFile, Path keyFile) throws IOException {
-        String host = node.addresses().host();
-        GeneralName hostName =
-                new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    /** Writes a certificate for {@code key} that names {@code node} and its host. */
+    void issueCertificate(NodeConfiguration node, PublicKey key, Path certificateFile) throws IOException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X500Principal subject = new X500Principal(COMMON_NAME_PREFIX + node.getName());
-        X509v3CertificateBuilder builder = createBuilder(
-                        subject, writeNewKey(keyFile).getPublic(), NODE_VALIDITY)
+        X509v3CertificateBuilder builder = createBuilder(subject, key, NODE_VALIDITY)
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName));
+                .addExtension(Extension.subjectAlternativeName, false, getHostNames(node));
         writeCertificate(builder, certificateFile);
     }
 
-    /** Returns whether {@code certificateFile} is complete, names the host of {@code node} and is far from its expiry. */
-    static boolean isCurrent(NodeConfiguration node, Path certificateFile) throws IOException {
-        if (!Files.exists(certificateFile)) {
-            return false;
-        }
-        X509Certificate certificate = readCertificate(certificateFile);
-        try {
-            return certificate.getNotAfter().toInstant().isAfter(Instant.now().plus(RENEWAL_PERIOD))
-                    && certificate.getExtensionValue(Extension.authorityKeyIdentifier.getId()) != null
-                    && certificate.getSubjectAlternativeNames().stream()
-                            .anyMatch(name -> name.contains(node.addresses().host()));
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot read the host names of " + certificateFile, e);
-        }
+    /** Compares the encoded names, because an IPv6 address has many spellings. */
+    static boolean namesHost(X509Certificate certificate, NodeConfiguration node) {
+        byte[] extension = certificate.getExtensionValue(Extension.subjectAlternativeName.getId());
+        return extension != null
+                && GeneralNames.getInstance(
+                                ASN1OctetString.getInstance(extension).getOctets())
+                        .equals(getHostNames(node));
+    }
+
+    /** Returns whether {@code certificate} is near its expiry, or lacks an extension that strict clients require. */
+    static boolean needsRenewal(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEWAL_PERIOD))
+                || certificate.getExtensionValue(Extension.authorityKeyIdentifier.getId()) == null;
+    }
+
+    private static GeneralNames getHostNames(NodeConfiguration node) {
+        String host = node.addresses().host();
+        return new GeneralNames(
+                new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
     }
 
     /** Returns the node that a certificate of this kind identifies. The caller has verified its signature. */
@@ -193,7 +195,7 @@ public final class CertificateAuthority {
         }
     }
 
-    private static KeyPair writeNewKey(Path file) throws IOException {
+    static KeyPair writeNewKey(Path file) throws IOException {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));

@@ -7,6 +7,8 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 
 /** The certificate authority, node certificates and operator secret that lie beside a cluster file. */
 public final class ClusterCredentials {
@@ -17,11 +19,7 @@ public final class ClusterCredentials {
         CertificateAuthority authority =
                 CertificateAuthority.openOrCreate(cluster.getAuthorityCertificateFile(), cluster.getAuthorityKeyFile());
         for (NodeConfiguration node : cluster.nodes()) {
-            if (!CertificateAuthority.isCurrent(node, cluster.getCertificateFile(node))) {
-                // The key is written first, so a crash must not leave the old certificate beside it.
-                Files.deleteIfExists(cluster.getCertificateFile(node));
-                authority.issueCertificate(node, cluster.getCertificateFile(node), cluster.getKeyFile(node));
-            }
+            updateCertificate(cluster, node, authority);
         }
         if (!Files.exists(cluster.getOperatorHashFile())) {
             replaceOperatorSecret(cluster);
@@ -34,5 +32,28 @@ public final class ClusterCredentials {
         DurableFiles.replacePrivateFile(cluster.getOperatorSecretFile(), secret + "\n");
         DurableFiles.replaceFile(
                 cluster.getOperatorHashFile(), SecretHash.hashSecret(secret).sha256() + "\n");
+    }
+
+    /** A renewal keeps the key, so that old and new certificates work together. A node that changes its host gets a new one. */
+    private static void updateCertificate(
+            ClusterConfiguration cluster, NodeConfiguration node, CertificateAuthority authority) throws IOException {
+        Path certificateFile = cluster.getCertificateFile(node);
+        Path keyFile = cluster.getKeyFile(node);
+        if (Files.exists(certificateFile)) {
+            X509Certificate certificate = CertificateAuthority.readCertificate(certificateFile);
+            if (Files.exists(keyFile)
+                    && CertificateAuthority.namesHost(certificate, node)
+                    && !RevokedKeys.readHashes(cluster).contains(RevokedKeys.hashKey(certificate))) {
+                if (CertificateAuthority.needsRenewal(certificate)) {
+                    authority.issueCertificate(node, certificate.getPublicKey(), certificateFile);
+                }
+                return;
+            }
+            RevokedKeys.revokeKey(cluster, certificate);
+            // The key is written first, so a crash must not leave the old certificate beside it.
+            Files.delete(certificateFile);
+        }
+        authority.issueCertificate(
+                node, CertificateAuthority.writeNewKey(keyFile).getPublic(), certificateFile);
     }
 }

@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslProtocols;
 import java.io.File;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import javax.net.ssl.SSLException;
@@ -24,7 +26,8 @@ public record NodeTls(
     /**
      * Reads the certificate and key of {@code node}.
      *
-     * @throws ConfigurationException if they are unreadable, expired, or of another node or cluster
+     * @throws ValidityPeriodException if the certificate has expired or is not yet valid
+     * @throws ConfigurationException if they are unreadable, revoked, or of another node or cluster
      */
     public static NodeTls read(ClusterConfiguration cluster, NodeConfiguration node) {
         X509Certificate certificate = readVerifiedCertificate(cluster, node);
@@ -57,12 +60,22 @@ public record NodeTls(
             certificate.verify(
                     CertificateAuthority.readCertificate(authorityFile).getPublicKey());
             certificate.checkValidity();
+        } catch (CertificateExpiredException | CertificateNotYetValidException e) {
+            throw new ValidityPeriodException(
+                    file + ": valid from " + certificate.getNotBefore().toInstant() + " to "
+                            + certificate.getNotAfter().toInstant()
+                            + ", which excludes this host's time. Correct the clock, or renew the certificate with mulberry init",
+                    e);
         } catch (GeneralSecurityException e) {
             throw new ConfigurationException(file + ": not a valid certificate of " + authorityFile + ": " + e, e);
         }
         if (CertificateAuthority.getNodeId(certificate) != node.nodeId()) {
             throw new ConfigurationException(
                     file + ": issued to " + certificate.getSubjectX500Principal() + ", not to " + node.getName());
+        }
+        if (RevokedKeys.readHashes(cluster).contains(RevokedKeys.hashKey(certificate))) {
+            throw new ConfigurationException(file + ": its key is listed in " + cluster.getRevokedKeysFile()
+                    + "; install the certificate and key that replaced it");
         }
         var _ = CertificateAuthority.readKeyPair(certificate, cluster.getKeyFile(node));
         return certificate;

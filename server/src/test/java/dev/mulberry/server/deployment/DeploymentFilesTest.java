@@ -8,6 +8,8 @@ import dev.mulberry.server.TestClusters;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.NodeTls;
+import dev.mulberry.server.tls.RevokedKeys;
+import dev.mulberry.server.tls.ValidityPeriodException;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -20,12 +22,17 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentFilesTest {
     @TempDir
@@ -86,6 +93,66 @@ class DeploymentFilesTest {
                 .containsExactly(List.of(2, "localhost"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2001:DB8::1, 2001:db8:0:0:0:0:0:1", "[::1], 0:0:0:0:0:0:0:1", "A1.example.com., a1.example.com"})
+    void issuesOneUsableCertificateForEachSpellingOfAHost(String host, String expectedName) throws Exception {
+        Files.writeString(clusterFile, Files.readString(clusterFile).replace("127.0.0.1", host));
+        DeploymentFiles.writeFiles(clusterFile, output);
+        X509Certificate certificate = CertificateAuthority.readCertificate(output.resolve("a1.pem"));
+
+        DeploymentFiles.writeFiles(clusterFile, output);
+
+        assertThat(certificate.getSubjectAlternativeNames().iterator().next().get(1))
+                .isEqualTo(expectedName);
+        assertThat(CertificateAuthority.readCertificate(output.resolve("a1.pem")))
+                .isEqualTo(certificate);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"option", "host", "a1.key", "a1.pem"})
+    void revokesAReplacedKeyAtEveryNode(String cause) throws IOException {
+        Path oldFile = Files.copy(output.resolve("a1.pem"), directory.resolve("old.pem"));
+        switch (cause) {
+            case "option" -> DeploymentFiles.replaceNodeKey(cluster, "a1");
+            case "host" ->
+                Files.writeString(clusterFile, Files.readString(clusterFile).replace("a1]", "a1]\nhost = 'localhost'"));
+            default -> Files.delete(output.resolve(cause));
+        }
+
+        DeploymentFiles.writeFiles(clusterFile, output);
+
+        assertThat(RevokedKeys.readHashes(ClusterConfiguration.read(output.resolve("nodes/a3/cluster.toml"))))
+                .containsExactly(RevokedKeys.hashKey(CertificateAuthority.readCertificate(oldFile)));
+        assertThat(NodeTls.read(cluster, cluster.getNode("a1"))).isNotNull();
+        Files.copy(oldFile, output.resolve("a1.pem"), StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(() -> NodeTls.read(cluster, cluster.getNode("a1"))).hasMessageContaining("revoked-keys");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-10, 10})
+    void blamesTheClockForAValidityPeriodAndRenewsWithTheSameKey(int startDayOffset) throws Exception {
+        X509Bundle authority = installAuthority();
+        Instant start = Instant.now().plus(Duration.ofDays(startDayOffset));
+        X509Bundle node = new CertificateBuilder()
+                .subject("CN=a1")
+                .addSanIpAddress("127.0.0.1")
+                .notBefore(start)
+                .notAfter(start.plus(Duration.ofDays(1)))
+                .buildIssuedBy(authority);
+        Files.writeString(output.resolve("a1.pem"), node.getCertificatePEM());
+        Files.writeString(output.resolve("a1.key"), node.getPrivateKeyPEM());
+        assertThatThrownBy(() -> NodeTls.read(cluster, cluster.getNode("a1")))
+                .isInstanceOf(ValidityPeriodException.class)
+                .hasMessageContaining("Correct the clock");
+
+        DeploymentFiles.writeFiles(clusterFile, output);
+
+        assertThat(NodeTls.read(cluster, cluster.getNode("a1")).certificateExpiry())
+                .isAfter(Instant.now().plus(Duration.ofDays(1000)));
+        assertThat(output.resolve("a1.key")).hasContent(node.getPrivateKeyPEM());
+        assertThat(cluster.getRevokedKeysFile()).doesNotExist();
+    }
+
     @Test
     void refusesToChangeTheShardCount() throws IOException {
         Files.writeString(clusterFile, "cluster.shard_count = 8\n" + Files.readString(clusterFile));
@@ -112,12 +179,7 @@ class DeploymentFilesTest {
 
     @Test
     void addsKeyIdentifiersWithoutInvalidatingTheInstalledAuthority() throws Exception {
-        X509Bundle installed = new CertificateBuilder()
-                .subject("CN=Mulberry cluster 1")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        Files.writeString(output.resolve("ca.pem"), installed.getCertificatePEM());
-        Files.writeString(output.resolve("ca.key"), installed.getPrivateKeyPEM());
+        X509Bundle installed = installAuthority();
         Files.delete(output.resolve("a1.pem"));
 
         DeploymentFiles.writeFiles(clusterFile, output);
@@ -155,5 +217,15 @@ class DeploymentFilesTest {
         assertThat(directory.resolve("other/nodes/a1/mulberry.service"))
                 .content()
                 .contains("ReadWritePaths=\"/etc/mulberry/data%%1\"");
+    }
+
+    private X509Bundle installAuthority() throws Exception {
+        X509Bundle installed = new CertificateBuilder()
+                .subject("CN=Mulberry cluster 1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Files.writeString(output.resolve("ca.pem"), installed.getCertificatePEM());
+        Files.writeString(output.resolve("ca.key"), installed.getPrivateKeyPEM());
+        return installed;
     }
 }

@@ -11,6 +11,8 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.network.RecordingNode.Message;
+import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.server.tls.RevokedKeys;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -124,6 +126,22 @@ class NetworkTest {
 
         a1.topology = cluster.topology();
         sendUntilReceived(a2, A2_CONTROL, a1, A1_CONTROL, "member again");
+    }
+
+    @Test
+    void disconnectsAndRefusesOnlyTheHolderOfARevokedKey() throws Exception {
+        RecordingNode a2 = startNode("a2", 1);
+        RecordingNode a1 = startNode("a1", 1);
+        sendUntilReceived(a2, A2_CONTROL, a1, A1_CONTROL, "member");
+
+        a1.revokedKeyHashes.add(RevokedKeys.hashKey(
+                CertificateAuthority.readCertificate(cluster.getCertificateFile(cluster.getNode("a2")))));
+
+        assertThat(a2.disconnectedNodeIds.take()).isEqualTo(1);
+        assertThat(countAnswerBytes(connect(a1.peerAddress, createIdentity(cluster, "a2"))))
+                .isZero();
+        assertThat(countAnswerBytes(connect(a1.peerAddress, createIdentity(cluster, "a3"))))
+                .isEqualTo(PeerHello.BASE_BYTES);
     }
 
     @Test

@@ -29,8 +29,10 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -45,6 +47,7 @@ final class RecordingNode implements PeerDirectory {
     final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
+    final Set<String> revokedKeyHashes = ConcurrentHashMap.newKeySet();
     final int nodeId;
     final SiteIdentityGuard identityGuard;
     final InetSocketAddress peerAddress;
@@ -90,6 +93,11 @@ final class RecordingNode implements PeerDirectory {
     @Override
     public Optional<InetSocketAddress> findPeerAddress(int peerId) {
         return Optional.ofNullable(peerAddresses.get(peerId));
+    }
+
+    @Override
+    public boolean isKeyRevoked(String keyHash) {
+        return revokedKeyHashes.contains(keyHash);
     }
 
     /** Sends from the loop of {@code source}, and returns whether the transport took the message. */

@@ -2,9 +2,12 @@ package dev.mulberry.storage.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
@@ -44,10 +47,26 @@ public final class DurableFiles {
         return directory;
     }
 
-    /** Creates {@code directory} if it is missing, gives it mode 0700 in either case, and returns it. */
+    /**
+     * Creates {@code directory} if it is missing, gives it mode 0700, and returns it. The directory of another owner, such
+     * as a container's volume that is shared through its group, keeps its mode.
+     *
+     * @throws AccessDeniedException if it has another owner and every user can write to it
+     */
     public static Path createPrivateDirectory(Path directory) throws IOException {
-        return Files.setPosixFilePermissions(
-                createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        createDirectories(directory);
+        try {
+            return Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException e) {
+            if (Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_WRITE)) {
+                throw new AccessDeniedException(
+                        directory.toString(),
+                        null,
+                        "every user can write to it, and its mode cannot be changed (" + e.getReason()
+                                + "); run chmod o-rwx as its owner");
+            }
+            return directory;
+        }
     }
 
     /** Makes the contents of a file or directory durable. */
