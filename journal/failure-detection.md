@@ -64,6 +64,10 @@ Three versions of the holder:
 | It shares the memory, and waits on a pipe | Elections began 20 to 40 ms after the kill, in two runs. On a saturated host they began after 280 ms: the kernel closes the newest sockets first, probably on a thread with low priority |
 | It also shares the descriptors, and closes the oldest 512 first | Elections began after 10 to 20 ms, in one run of one site. Not rerun on the saturated host |
 
+As process 1 of a container the third version had no effect, because the kernel kills the holder together with the node. There the
+holder now shares only the memory. After SIGKILL of a node with a 2,560 MiB heap, a client's socket closed in 2, 3 and 2 ms, against 78, 50
+and 129 ms in alternating runs before the change. A shell as process 1 would not help, since `docker kill` would signal the shell.
+
 Real processes on the single host, one run each, with faults in sequence. Other tenants slowed the last two runs before any fault.
 
 | Run | Kill: stall; p99 of that second | Pause: stall |
