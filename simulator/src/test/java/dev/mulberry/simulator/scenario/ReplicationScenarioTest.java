@@ -192,7 +192,11 @@ class ReplicationScenarioTest extends Scenario {
             leader.getShard(0).requestPoll();
             simulation.runUntil(
                     "the successor leads", () -> getNode(successor).getShard(0).isLeader());
-            runForMillis(2);
+            simulation.runUntil(
+                    "every node has heard from the successor",
+                    () -> simulation.getNodes("a").stream()
+                            .allMatch(
+                                    node -> getRaftGroup(node.getName()).getLeaderId() == NodeId.parseName(successor)));
 
             assertThat(simulation.getNodes("a")).allMatch(node -> node.getNode().isReady());
         }
