@@ -43,7 +43,7 @@ final class ShippingReader {
         if (tailLength < 0) {
             return;
         }
-        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= getBatchBlockLength()) {
+        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
             batch.wrapAndApplyHeader(buffer, offset, header);
             readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
         } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
@@ -53,13 +53,6 @@ final class ShippingReader {
             earlyCancels.wrapAndApplyHeader(buffer, offset, header);
             readEarlyCancels(source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
         }
-    }
-
-    /** Sites are upgraded one at a time, so a sender may still use version 1. */
-    private int getBatchBlockLength() {
-        return header.version() < EventBatchDecoder.importedPositionSinceVersion()
-                ? EventBatchDecoder.importedPositionEncodingOffset()
-                : EventBatchDecoder.BLOCK_LENGTH;
     }
 
     private void readEventBatch(int source, int availableBytes) {

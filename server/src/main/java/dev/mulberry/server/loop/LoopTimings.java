@@ -2,6 +2,9 @@ package dev.mulberry.server.loop;
 
 import dev.mulberry.node.runtime.Stage;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
@@ -11,11 +14,11 @@ import org.HdrHistogram.SingleWriterRecorder;
 public final class LoopTimings {
 
     private final SingleWriterRecorder iterationMicros = new SingleWriterRecorder(2);
-    private final SingleWriterRecorder[] microsByStage = new SingleWriterRecorder[Stage.values().length];
+    private final Map<Stage, SingleWriterRecorder> microsByStage = new EnumMap<>(Stage.class);
     private final AtomicLong busyNanos = new AtomicLong();
 
     LoopTimings() {
-        Arrays.setAll(microsByStage, _ -> new SingleWriterRecorder(2));
+        Arrays.stream(Stage.values()).forEach(stage -> microsByStage.put(stage, new SingleWriterRecorder(2)));
     }
 
     /** Returns the busy time of the iterations since the previous call. */
@@ -25,7 +28,7 @@ public final class LoopTimings {
 
     /** Returns the durations of {@code stage} since the previous call. */
     public Histogram takeStageMicros(Stage stage) {
-        return microsByStage[stage.ordinal()].getIntervalHistogram();
+        return Objects.requireNonNull(microsByStage.get(stage)).getIntervalHistogram();
     }
 
     long getBusyNanos() {
@@ -33,7 +36,7 @@ public final class LoopTimings {
     }
 
     void recordStage(Stage stage, long durationNanos) {
-        microsByStage[stage.ordinal()].recordValue(roundToMicros(durationNanos));
+        Objects.requireNonNull(microsByStage.get(stage)).recordValue(roundToMicros(durationNanos));
     }
 
     void recordIteration(long durationNanos) {

@@ -51,6 +51,13 @@ public final class HandshakeGroup implements AutoCloseable {
         return (InetSocketAddress) bound.channel().localAddress();
     }
 
+    /** Starts a thread from a handshake thread, because one that a pinned loop started would inherit the loop's CPU. */
+    synchronized void startBlockingTask(Runnable task) {
+        if (!threads.isShuttingDown()) {
+            threads.execute(() -> Thread.startVirtualThread(task));
+        }
+    }
+
     synchronized void connect(InetSocketAddress address, SslContext tls, Handshake handshake) {
         if (threads.isShuttingDown()) {
             return;

@@ -88,7 +88,7 @@ public final class PeerNetwork {
     void openConnection(PeerTransport transport, PeerLink link) {
         OutboundHandshake handshake = new OutboundHandshake(transport, link);
         // A slow name lookup must not delay other handshakes.
-        Thread.startVirtualThread(() -> {
+        handshakes.startBlockingTask(() -> {
             Optional<InetSocketAddress> address = directory.findPeerAddress(Address.getNodeId(link.getRemoteAddress()));
             if (address.isPresent() && !address.get().isUnresolved()) {
                 handshakes.connect(address.get(), tls.outboundPeerContext(), handshake);
