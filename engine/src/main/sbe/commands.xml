@@ -72,11 +72,17 @@
     <field name="targetRequestId" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Cancels the account's ids below requestId; the maximum int64 means all that this site knows. -->
+  <!--
+    Cancels all that the account has or, with a targetRequestId, one request that the session sent before that mass cancel. The
+    maximum int64 as requestId means all that this site knows. Rules versions 1 to 3 read only the first three fields.
+  -->
   <sbe:message name="MassCancelCommand" id="6">
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int32"/>
+    <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
+    <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
+    <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of any age"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->
@@ -95,6 +101,12 @@
     <field name="controlVersion" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="halted" id="3" type="flag"/>
+  </sbe:message>
+
+  <!-- States how many closes the operator has ordered, and how many of them cancel all postings. Needs rules version 4. -->
+  <sbe:message name="CloseCommand" id="25" sinceVersion="4">
+    <field name="closeCount" id="1" type="int32"/>
+    <field name="postingCloseCount" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Disables an account and cancels all that it has, or enables it. -->

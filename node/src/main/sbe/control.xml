@@ -97,6 +97,10 @@
     </group>
   </sbe:message>
 
+  <sbe:message name="CloseVenue" id="15" sinceVersion="2" description="Follows a halt of the venue; each site expires its waiting orders">
+    <field name="cancelPostings" id="1" type="uint8"/>
+  </sbe:message>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">

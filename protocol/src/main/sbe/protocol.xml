@@ -5,7 +5,7 @@
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="2"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="3"
                    byteOrder="littleEndian"
                    description="The client protocol: generated codecs, stream framing and shared value formats">
   <types>
@@ -217,7 +217,7 @@
 
   <!--
     Dealer: a firm offer or bid. Post, Amend, Order and Cancel start with the same three fields. requestId is
-    positive and rises per account; repeating it repeats the answer. cursor is the newest state of the shard
+    positive and rises per session; repeating it repeats the answer. cursor is the newest state of the shard
     that the client has seen.
   -->
   <sbe:message name="Post" id="10">
@@ -260,6 +260,17 @@
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
     <field name="targetRequestId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!--
+    Dealer or trader: precedes a MassCancel, and names an earlier posting or order whose copy was lost with its connection. That
+    request never runs, or is cancelled. Reports carry massCancelId, and there is no other answer.
+  -->
+  <sbe:message name="WithdrawRequest" id="19" sinceVersion="3">
+    <field name="massCancelId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="targetRequestId" id="3" type="int64"/>
+    <field name="atAllSites" id="4" type="BooleanType" description="The copy was sent to another site"/>
   </sbe:message>
 
   <!-- Dealer or trader: cancels all postings and orders of the account. Each one gets its own reports. -->

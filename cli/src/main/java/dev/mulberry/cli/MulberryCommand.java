@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             AccountsCommand.class,
             ChangesCommand.class,
             VenueCommands.HaltCommand.class,
+            VenueCommands.CloseCommand.class,
             VenueCommands.ResumeCommand.class,
             VenueCommands.PolicyCommand.class,
             CommandLine.HelpCommand.class,

@@ -42,7 +42,20 @@ final class VenueCommands {
         }
     }
 
-    @Command(name = "resume", description = "End a halt of an instrument or the venue.")
+    @Command(name = "close", description = "End the trading day: halt the venue and expire DAY orders at all sites.")
+    static final class CloseCommand extends ChangeCommand {
+        @Option(names = "--cancel-postings", description = "Cancel all postings too.")
+        private boolean cancelPostings;
+
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).closeVenue(cancelPostings);
+        }
+    }
+
+    @Command(
+            name = "resume",
+            description = "End a halt of an instrument or the venue. With --all, it also opens after a close.")
     static final class ResumeCommand extends ChangeCommand {
         @Mixin
         private HaltTarget target = new HaltTarget();

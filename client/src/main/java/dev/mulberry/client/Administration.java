@@ -70,6 +70,11 @@ public final class Administration {
         return session.runOperatorCommand("halt", symbol);
     }
 
+    /** Halts the venue and expires every waiting order. {@link #resumeTrading} of the empty symbol opens it again. */
+    public CompletableFuture<String> closeVenue(boolean cancelPostings) {
+        return session.runOperatorCommand("close", cancelPostings ? "cancel-postings" : "");
+    }
+
     public CompletableFuture<String> resumeTrading(String symbol) {
         return session.runOperatorCommand("resume", symbol);
     }

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
+import dev.mulberry.engine.command.CloseCommandEncoder;
 import dev.mulberry.engine.command.ConfirmationCommandEncoder;
 import dev.mulberry.engine.command.ControlVersionCommandEncoder;
 import dev.mulberry.engine.command.DisableAccountCommandEncoder;
@@ -125,11 +126,28 @@ public final class CommandWriter {
     }
 
     public int writeMassCancel(int accountId, long requestId, int instrumentId) {
+        return writeMassCancel(accountId, requestId, instrumentId, /* afterReconnection= */ false);
+    }
+
+    public int writeMassCancel(int accountId, long requestId, int instrumentId, boolean afterReconnection) {
         return massCancelEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
                 .requestId(requestId)
                 .instrumentId(instrumentId)
+                .targetRequestId(0)
+                .atAllSites(encodeFlag(false))
+                .afterReconnection(encodeFlag(afterReconnection))
+                .limit();
+    }
+
+    /** Writes the part of the mass cancel {@code massCancelId} that ends one request, which may still be in flight. */
+    public int writeWithdrawal(
+            int accountId, long massCancelId, int instrumentId, long targetRequestId, boolean atAllSites) {
+        writeMassCancel(accountId, massCancelId, instrumentId);
+        return massCancelEncoder
+                .targetRequestId(targetRequestId)
+                .atAllSites(encodeFlag(atAllSites))
                 .limit();
     }
 
@@ -161,6 +179,14 @@ public final class CommandWriter {
                 .controlVersion(controlVersion)
                 .instrumentId(instrumentId)
                 .halted(encodeFlag(halted))
+                .limit();
+    }
+
+    public int writeClose(int closeCount, int postingCloseCount) {
+        return new CloseCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .closeCount(closeCount)
+                .postingCloseCount(postingCloseCount)
                 .limit();
     }
 

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
+import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
@@ -20,6 +21,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.site.Controls;
@@ -59,6 +61,8 @@ final class ControlCommands {
             }
             case HaltCommandDecoder.TEMPLATE_ID ->
                 applyHalt(new HaltCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case CloseCommandDecoder.TEMPLATE_ID ->
+                applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->
                 applyDisable(new DisableAccountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
@@ -106,11 +110,17 @@ final class ControlCommands {
         }
     }
 
+    private void applyClose(CloseCommandDecoder command) {
+        if (controls.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+            controls.raiseCloseCounts(command.closeCount(), command.postingCloseCount());
+        }
+    }
+
     private void applyDisable(DisableAccountCommandDecoder command) {
         if (!isStale(command.controlVersion()) && command.accountId() >= 0) {
             controls.setDisabled(command.accountId(), command.disabled() != 0);
             if (command.disabled() != 0) {
-                intake.applyMassCancel(command.accountId(), Long.MAX_VALUE, Protocol.ALL_INSTRUMENTS);
+                intake.cancelAccount(command.accountId());
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ConfirmationCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
@@ -46,7 +47,6 @@ final class EntryProcessor {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final EntryHeaderDecoder entryHeader = new EntryHeaderDecoder();
-    private final MassCancelCommandDecoder massCancel = new MassCancelCommandDecoder();
     private final ConfirmationCommandDecoder confirmation = new ConfirmationCommandDecoder();
     private final ShardState state;
     private final EngineListener listener;
@@ -157,7 +157,7 @@ final class EntryProcessor {
             return;
         }
         finishImports();
-        if (applyRequest(templateId, entry, offset)) {
+        if (applyRequest(templateId, entry, offset, length)) {
             runSteps();
             listener.onRequestApplied();
             return;
@@ -175,17 +175,15 @@ final class EntryProcessor {
     }
 
     /** Applies the command and returns true if it is a client's. */
-    private boolean applyRequest(int templateId, DirectBuffer entry, int offset) {
+    private boolean applyRequest(int templateId, DirectBuffer entry, int offset, int length) {
         int bodyOffset = offset + HEADER_BYTES;
         switch (templateId) {
             case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset);
             case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset);
             case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset);
             case CancelCommandDecoder.TEMPLATE_ID -> intake.applyCancel(entry, bodyOffset);
-            case MassCancelCommandDecoder.TEMPLATE_ID -> {
-                massCancel.wrapAndApplyHeader(entry, offset, header);
-                intake.applyMassCancel(massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId());
-            }
+            case MassCancelCommandDecoder.TEMPLATE_ID ->
+                intake.applyMassCancel(entry, bodyOffset, length - HEADER_BYTES);
             default -> {
                 return false;
             }
@@ -231,7 +229,8 @@ final class EntryProcessor {
             case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.BLOCK_LENGTH;
             case OrderCommandDecoder.TEMPLATE_ID -> OrderCommandDecoder.BLOCK_LENGTH;
             case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
-            case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.BLOCK_LENGTH;
+            case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
+            case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
             case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;

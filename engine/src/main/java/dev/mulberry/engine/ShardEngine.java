@@ -181,6 +181,11 @@ public final class ShardEngine {
         return state.membership().canVoteByProxy(site);
     }
 
+    /** Returns how many of the operator's closes this shard has applied. */
+    public int getCloseCount() {
+        return state.controls().getCloseCount();
+    }
+
     public long getControlVersion() {
         return state.controls().getVersion();
     }

@@ -37,6 +37,7 @@ final class RandomVenueRun {
             EventType.ORDER_CANCELLED,
             EventType.CANCELLED,
             EventType.MASS_CANCEL_ACCEPTED,
+            EventType.MASS_CANCELLED,
             EventType.REDUCTION_REJECTED,
             EventType.REPRICED,
             EventType.AMENDED);
@@ -188,8 +189,10 @@ final class RandomVenueRun {
                     site.restartFromSnapshot();
                 }
             }
-            case 15 ->
+            case 15 -> {
                 site.commit(site.commands.writeHalt(0, random.nextInt(-1, INSTRUMENT_COUNT), random.nextInt(8) == 0));
+                site.commit(site.commands.writeClose((int) (lastRequestId / 150), (int) (lastRequestId / 300)));
+            }
             case 16 -> {
                 if (random.nextInt(4) == 0) {
                     advanceSiteLoss(site.site);

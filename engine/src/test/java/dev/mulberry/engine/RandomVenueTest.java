@@ -30,9 +30,11 @@ class RandomVenueTest {
             }
         }
         if (SEED_COUNT >= 200) {
-            // A proxy vote takes the loss of two sites, which the simulator covers.
+            // A proxy vote takes the loss of two sites, which the simulator covers. Only older rules log
+            // MASS_CANCEL_ACCEPTED.
             assertThat(reachedTypes)
-                    .isEqualTo(EnumSet.complementOf(EnumSet.of(EventType.PROXY_JOIN_VOTE, EventType.FRONTIER_MARKER)));
+                    .isEqualTo(EnumSet.complementOf(EnumSet.of(
+                            EventType.PROXY_JOIN_VOTE, EventType.MASS_CANCEL_ACCEPTED, EventType.FRONTIER_MARKER)));
         }
     }
 

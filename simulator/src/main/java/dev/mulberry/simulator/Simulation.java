@@ -261,6 +261,11 @@ public final class Simulation {
                 1 + clients.stream().filter(client -> client.getRole() == role).count();
         Account account = Objects.requireNonNull(
                 referenceData.findAccount(Operator.formatAccountName(role, number)), "all accounts are in use");
+        return connectAccount(account, siteName);
+    }
+
+    /** Opens a session of {@code account}, which may have others. */
+    public SimulatedClient connectAccount(Account account, String siteName) {
         SimulatedClient client = new SimulatedClient(
                 cluster,
                 account,

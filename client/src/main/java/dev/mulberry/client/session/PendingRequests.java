@@ -83,6 +83,7 @@ final class PendingRequests {
     /** Requests whose shard's stream has no known start yet. After a reconnection their reports would be skipped. */
     private final List<Entry> heldEntries = new ArrayList<>();
 
+    private final UncertainRequests uncertainRequests;
     private final Cursors cursors;
     private final RequestEncoder encoder;
     private final SessionOptions options;
@@ -94,6 +95,7 @@ final class PendingRequests {
     private boolean answered;
 
     PendingRequests(Cursors cursors, RequestEncoder encoder, SessionOptions options, SessionListener listener) {
+        uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         this.cursors = cursors;
         this.encoder = encoder;
         this.options = options;
@@ -146,6 +148,7 @@ final class PendingRequests {
         if (entry != null && !(entry.request instanceof MassCancel)) {
             entriesById.remove(requestId);
         }
+        uncertainRequests.onReport(requestId);
         recordOrderState(report, entry, terminal);
         recordCancelState(requestId, entry, terminal);
         answered |= entry != null;
@@ -170,6 +173,7 @@ final class PendingRequests {
     void onMassCancelAccepted(long requestId) {
         Entry entry = entriesById.remove(requestId);
         if (entry != null && entry.request instanceof MassCancel massCancel) {
+            uncertainRequests.onMassCancelAccepted(massCancel);
             acceptedMassCancelsByScope.merge(
                     Optional.ofNullable(massCancel.instrument()),
                     massCancel,
@@ -220,7 +224,10 @@ final class PendingRequests {
     /** Accepted cancels are repeated on every new connection, because it may reach a replacement of a lost site. */
     void onDisconnected() {
         for (Entry entry : entriesById.values()) {
-            entry.uncertain |= entry.inFlight;
+            if (entry.inFlight) {
+                entry.uncertain = true;
+                uncertainRequests.addRequest(entry.request);
+            }
             entry.inFlight = false;
         }
         for (Map<?, Request> accepted : List.of(acceptedCancelsById, acceptedMassCancelsByScope)) {
@@ -233,6 +240,7 @@ final class PendingRequests {
     void onSiteChanged() {
         onDisconnected();
         entriesById.values().forEach(entry -> entry.acceptanceReported = false);
+        uncertainRequests.onSiteChanged();
         abandonRequests(request -> !request.isCancel(), "the session moved to another site");
     }
 
@@ -243,6 +251,9 @@ final class PendingRequests {
         subscribed = subscribedToReports;
         heldEntries.clear();
         rejectedEntries.clear();
+        // A request must not run on its way to the repeat of a mass cancel that has already overtaken it.
+        selectEntries(entry -> entry.uncertain && entry.request instanceof MassCancel)
+                .forEach(entry -> uncertainRequests.writeWithdrawals(entry.request, writer));
         selectEntries(entry -> !entry.inFlight).forEach(entry -> sendEntry(entry, writer));
     }
 
@@ -349,6 +360,10 @@ final class PendingRequests {
     }
 
     private void writeEntry(Entry entry, FrameWriter writer) {
+        if (entry.request instanceof MassCancel) {
+            heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
+            uncertainRequests.writeWithdrawals(entry.request, writer);
+        }
         encoder.encodeRequest(entry.request, cursors, writer);
         entry.inFlight = true;
     }
@@ -356,6 +371,9 @@ final class PendingRequests {
     private void abandonEntry(Entry entry, Reason reason, String detail) {
         if (entriesById.remove(entry.request.requestId()) == null) {
             return;
+        }
+        if (entry.inFlight) {
+            uncertainRequests.addRequest(entry.request);
         }
         if ((entry.uncertain || entry.inFlight) && reason != Reason.OUTCOME_UNKNOWN) {
             listener.onRejected(

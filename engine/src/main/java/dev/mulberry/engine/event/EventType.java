@@ -101,8 +101,14 @@ public enum EventType {
     TOMBSTONE_REMOVED(11, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
     /** The origin has logged a tombstone's target (TARGET_CLOSED), or never has (UNKNOWN_TARGET). It is not reported. */
     TARGET_CHECKED(40, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
-    /** A mass cancel is accepted. Each target then gets its own cancel events, with this request id. */
+    /** A mass cancel of rules versions 1 to 3, which covers the ids below its own. */
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
+    /** Each site stops filling the targets when it applies this. Each then gets its own cancel events, with this request id. */
+    MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
+    /** The origin's waiting orders expire. EPOCH counts the closes. */
+    VENUE_CLOSED(51, EPOCH),
+    /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */
+    POSTINGS_WITHDRAWN(52, EPOCH),
     /** An amend is pending until SITE, the posting's home, executes it. */
     AMEND_REQUESTED(13, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, SITE),
     /** An amend is pending because the home's share does not cover it. Each site freezes the posting. */

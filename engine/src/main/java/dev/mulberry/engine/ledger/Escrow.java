@@ -137,6 +137,11 @@ public final class Escrow {
         setFlag(posting, Postings.FLAG_STOPPED, true);
     }
 
+    /** Stops local fills for good, without an event. */
+    public void withdrawPosting(int posting) {
+        setFlag(posting, Postings.FLAG_WITHDRAWN, true);
+    }
+
     /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
     public boolean hasPredecessorBalances(int posting) {
         return transitions.hasClosure(localSite, table.getInt(posting, Postings.TRANSITION_COUNT));
@@ -172,7 +177,7 @@ public final class Escrow {
         verifyAndIndex(posting);
     }
 
-    void openPosting(int origin, Event posted) {
+    int openPosting(int origin, Event posted) {
         int posting = postings.createPosting(origin, posted);
         table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
         issueQuantity(posting, posted.get(EventField.QUANTITY));
@@ -180,6 +185,7 @@ public final class Escrow {
             addBalance(posting, SHARES + site, posted.get(EventField.getQuantityField(site)));
         }
         verifyAndIndex(posting);
+        return posting;
     }
 
     /** Enters a restored posting's weights in its book, without queueing any work. */

@@ -73,6 +73,9 @@ final class Ledger {
                     ORDER_RESTING,
                     ORDER_EXPIRED,
                     MASS_CANCEL_ACCEPTED,
+                    MASS_CANCELLED,
+                    VENUE_CLOSED,
+                    POSTINGS_WITHDRAWN,
                     QUOTA_REQUESTED,
                     FRONTIER_MARKER,
                     TRADING_HALTED,
@@ -97,7 +100,7 @@ final class Ledger {
     }
 
     private void applyPosted(int origin, Event posted) {
-        escrow.openPosting(origin, posted);
+        state.withdrawals().recordPosting(escrow.openPosting(origin, posted), posted.getTimestamp());
         if (pending.hasTombstone(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId())) {
             setFlag(posted, posted.getRequestId(), origin, Postings.FLAG_CANCELLED, true);
         }

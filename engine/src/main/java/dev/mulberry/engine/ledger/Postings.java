@@ -39,7 +39,12 @@ public final class Postings extends RequestRows {
     public static final int FLAG_STOPPED = 1 << 3;
 
     public static final int FLAG_IN_DOUBT_UNREPORTED = 1 << 4;
-    public static final int FLAGS_NOT_TRADABLE = FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED;
+
+    /** A mass cancel or the close covers the posting, and another site is expected to cancel it. */
+    public static final int FLAG_WITHDRAWN = 1 << 7;
+
+    public static final int FLAGS_NOT_TRADABLE =
+            FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED | FLAG_WITHDRAWN;
 
     private static final int FLAG_REVIEW_QUEUED = 1 << 5;
     private static final int POSTING_SITE_SHIFT = 8;

@@ -1,6 +1,7 @@
 package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -15,8 +16,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes requests idempotent at this site. A request is named by (account, instrument, request id).
  *
- * <p>Ids rise per account, so a request above the account's highest id is new without a search. Eviction raises the
- * account's floor, and an unknown id at or below the floor is never run, because it may have been.
+ * <p>Ids usually rise, so a request above the account's highest id is new without a search. An unknown id among the account's
+ * {@link EvictedIds} is never run, because it may have been. Rules versions 1 to 3 instead keep one floor per account, and
+ * version 3 keeps its mass cancels in this table.
  */
 public final class RequestTable {
     /** What this site knows of a request. */
@@ -59,7 +61,11 @@ public final class RequestTable {
     /** The table is written for every request and searched rarely. */
     private static final int ENTRIES_PER_BUCKET = 64;
 
+    /** Ids that count milliseconds or less since 1970 are above this. */
+    private static final long MIN_CLOCK_ID = 1L << 40;
+
     private final RecentTable entries;
+    private final EvictedIds evictedIds;
     private final Table accounts;
 
     /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
@@ -68,12 +74,21 @@ public final class RequestTable {
     private final ShardClock clock;
     private final OriginLogs logs;
     private final Membership membership;
+    private final Controls controls;
     private final EngineSettings settings;
 
-    RequestTable(StateStore store, ShardClock clock, OriginLogs logs, Membership membership, EngineSettings settings) {
+    RequestTable(
+            StateStore store,
+            ShardClock clock,
+            OriginLogs logs,
+            Membership membership,
+            Controls controls,
+            EngineSettings settings) {
         entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable("requestTable.accounts", 2);
         highestMassCancelId = store.createScalar("requestTable.highestMassCancelId");
+        evictedIds = new EvictedIds(store, clock);
+        this.controls = controls;
         this.clock = clock;
         this.logs = logs;
         this.membership = membership;
@@ -83,7 +98,7 @@ public final class RequestTable {
     public Status getStatus(int accountId, long requestId, int instrumentId, long argumentHash) {
         long value = findValue(accountId, requestId, instrumentId);
         if (value == RecentTable.ABSENT) {
-            return requestId > accounts.get(accountId, HIGHEST_EVICTED_ID) ? Status.NEW : Status.EVICTED;
+            return mayBeEvicted(accountId, requestId) ? Status.EVICTED : Status.NEW;
         }
         if (value == TOMBSTONE) {
             return Status.CANCELLED;
@@ -107,9 +122,19 @@ public final class RequestTable {
                 (firstEventIndex << FINGERPRINT_BITS) | (argumentHash & FINGERPRINT_MASK));
     }
 
-    /** Makes sure that no unknown request of the account with an id up to {@code requestId} ever runs. */
-    public void raiseFloor(int accountId, long requestId) {
-        accounts.set(accountId, HIGHEST_EVICTED_ID, Math.max(accounts.get(accountId, HIGHEST_EVICTED_ID), requestId));
+    /** Makes sure that no unknown request of the account with {@code requestId} ever runs. */
+    public void markEvicted(int accountId, long requestId) {
+        if (controls.getRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
+            raiseFloor(accountId, requestId);
+        } else {
+            raiseHighestId(accountId, requestId);
+            evictedIds.addId(accountId, requestId);
+        }
+    }
+
+    /** Returns whether a mass cancel with {@code requestId} may have been applied under rules version 3. */
+    public boolean mayBeRules3MassCancel(int accountId, long requestId, int instrumentId) {
+        return isBelowFloor(accountId, requestId - 1) || findMassCancelId(accountId, instrumentId) == requestId;
     }
 
     /**
@@ -143,11 +168,30 @@ public final class RequestTable {
         return massCancelId > requestId ? massCancelId : 0;
     }
 
-    /** Keeps a request that has not run from ever running: first by this entry, and after its eviction by the floor. */
-    void addTombstone(int accountId, long requestId, int instrumentId) {
+    /** Keeps a request that has not run from ever running: first by this entry, and then as an evicted id. */
+    public void addTombstone(int accountId, long requestId, int instrumentId) {
         if (getStatus(accountId, requestId, instrumentId, 0) == Status.NEW) {
             appendEntry(accountId, requestId, instrumentId, TOMBSTONE);
         }
+    }
+
+    private boolean mayBeEvicted(int accountId, long requestId) {
+        return isBelowFloor(accountId, requestId)
+                || (requestId <= accounts.get(accountId, HIGHEST_ID) && evictedIds.containsId(accountId, requestId));
+    }
+
+    /** After an upgrade, a floor that came from a clock stands only for the ids of that clock, so that it bars no other process. */
+    private boolean isBelowFloor(int accountId, long requestId) {
+        long floor = accounts.get(accountId, HIGHEST_EVICTED_ID);
+        if (requestId > floor) {
+            return false;
+        }
+        boolean isClockRange = floor >= MIN_CLOCK_ID && controls.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION;
+        return requestId > (isClockRange ? floor / 2 : 0);
+    }
+
+    private void raiseFloor(int accountId, long requestId) {
+        accounts.set(accountId, HIGHEST_EVICTED_ID, Math.max(accounts.get(accountId, HIGHEST_EVICTED_ID), requestId));
     }
 
     private long findMassCancelId(int accountId, int instrumentId) {
@@ -185,7 +229,11 @@ public final class RequestTable {
                 && mayRenew
                 && entries.find(packedIds, requestId) == value
                 && hasUnacknowledgedMassCancel(packedIds);
-        raiseFloor(RequestRows.unpackAccountId(packedIds), requestId == MASS_CANCEL_KEY ? value - 1 : requestId);
+        if (requestId > MASS_CANCEL_KEY) {
+            markEvicted(RequestRows.unpackAccountId(packedIds), requestId);
+        } else if (requestId == MASS_CANCEL_KEY) {
+            raiseFloor(RequestRows.unpackAccountId(packedIds), value - 1);
+        }
         entries.evictOldest();
         if (renew) {
             entries.append(packedIds, requestId, value, getEntryTime());

@@ -25,6 +25,7 @@ public record ShardState(
         Reserves reserves,
         PendingRequests pending,
         RequestTable requests,
+        Withdrawals withdrawals,
         RecentTransfers recentTransfers,
         WorkBudget budget) {
     public static ShardState createEmpty(EngineSettings settings) {
@@ -37,6 +38,8 @@ public record ShardState(
         Postings postings = new Postings(store, books, settings.maxRetainedRequests());
         Transitions transitions = new Transitions(store);
         Escrow escrow = new Escrow(store, postings, transitions, site);
+        Controls controls = new Controls(store);
+        CancelScopes cancelScopes = new CancelScopes(store, clock, logs, membership, site);
         return new ShardState(
                 settings,
                 store,
@@ -44,14 +47,15 @@ public record ShardState(
                 logs,
                 membership,
                 new Contacts(store, membership),
-                new Controls(store),
+                controls,
                 books,
                 postings,
                 transitions,
                 escrow,
                 new Reserves(store, logs, membership, escrow, site),
                 new PendingRequests(store, logs, transitions, site),
-                new RequestTable(store, clock, logs, membership, settings),
+                new RequestTable(store, clock, logs, membership, controls, settings),
+                new Withdrawals(store, cancelScopes, postings, controls, settings),
                 new RecentTransfers(store, logs, membership),
                 new WorkBudget());
     }

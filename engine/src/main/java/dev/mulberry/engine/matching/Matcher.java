@@ -9,6 +9,7 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.state.SumTrees;
@@ -34,6 +35,7 @@ public final class Matcher {
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
+    private final Withdrawals withdrawals;
     private final EventLog log;
     private final IntConsumer fillHandler;
 
@@ -46,6 +48,7 @@ public final class Matcher {
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
+        withdrawals = state.withdrawals();
         this.log = log;
         this.fillHandler = fillHandler;
     }
@@ -78,8 +81,10 @@ public final class Matcher {
         if (trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank()) < required) {
             return false;
         }
-        // The sum ignores the postings' minimums, and at a replacement site it can include the predecessor's shares.
-        boolean isSumExact = !books.hasMinimums(order.getBook()) && membership.getIncarnation(localSite) == 0;
+        // The sum ignores the postings' minimums, and can include withdrawn postings and a lost predecessor's shares.
+        boolean isSumExact = !books.hasMinimums(order.getBook())
+                && membership.getIncarnation(localSite) == 0
+                && !withdrawals.isActive();
         return isSumExact || walkPostings(order, Integer.MAX_VALUE, /* execute= */ false) >= required;
     }
 
@@ -97,7 +102,7 @@ public final class Matcher {
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (!escrow.isValidFillSize(posting, quantity)) {
                 skippedCount++;
-            } else if (!escrow.hasPredecessorBalances(posting)) {
+            } else if (!escrow.hasPredecessorBalances(posting) && !withdrawals.coversPosting(posting)) {
                 remaining -= quantity;
                 fillCount++;
                 if (execute) {

@@ -189,7 +189,7 @@ public final class OrderProcessor {
                 return;
             }
             int next = orders.findNextInBook(row);
-            if (orders.getRemaining(row) <= unfillableQuantity) {
+            if (orders.getRemaining(row) <= unfillableQuantity || isWithdrawn(row)) {
                 skippedCount++;
                 row = next;
                 continue;
@@ -240,6 +240,11 @@ public final class OrderProcessor {
     private long findBestRank(int book, int weight) {
         int posting = postings.getTrees().findFirstWeighted(book, weight);
         return posting == NO_ROW ? NO_RANK : postings.getRank(posting);
+    }
+
+    private boolean isWithdrawn(int row) {
+        return state.withdrawals()
+                .coversOrder(orders.getAccountId(row), orders.getInstrumentId(row), orders.getTimestamp(row));
     }
 
     private boolean reachesRank(int row, long rank) {

@@ -11,6 +11,9 @@ final class DeferredCancels {
     /** Another site's cancel of an order that waits here. */
     static final int KIND_REMOTE_CANCEL = 2;
 
+    /** A mass cancel that its session sent just after it reconnected. */
+    static final int KIND_MASS_CANCEL_AFTER_RECONNECTION = 3;
+
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
     private static final int INSTRUMENT_ID = 3;

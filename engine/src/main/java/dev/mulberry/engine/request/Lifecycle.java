@@ -29,12 +29,19 @@ public final class Lifecycle {
     private final Cancels cancels;
     private final Amends amends;
     private final MassCancels massCancels;
+    private final Rules3MassCancels rules3MassCancels;
+    private final VenueCloses closes;
+    private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
     private final RemoteOrders remoteOrders;
     private final RowScan postingScan;
     private final RowScan pendingScan;
     private final RowScan bookScan;
     private final Scalar scannedTransitionCount;
+
+    /** 1 if the sweep had the last scan step. It alternates with the scans, because an account can keep it busy. */
+    private final Scalar sweptLast;
+
     private final Request request = new Request();
 
     public Lifecycle(ShardState state, EventLog log, WaitingOrders orders, QuotaMover mover) {
@@ -46,7 +53,11 @@ public final class Lifecycle {
         maintenance = new PostingMaintenance(state, log, mover);
         cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
         amends = new Amends(state, log);
-        massCancels = new MassCancels(state, log, orders, cancels);
+        rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
+        sweep = new WithdrawalSweep(state, orders, new WithdrawnRows(state, log, orders, cancels));
+        sweptLast = state.store().createScalar("lifecycle.sweptLast");
+        massCancels = new MassCancels(state, log, sweep, rules3MassCancels);
+        closes = new VenueCloses(state, log, sweep);
         deferredCancels = new DeferredCancels(state.store());
         remoteOrders = new RemoteOrders(state, log);
         postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
@@ -73,6 +84,8 @@ public final class Lifecycle {
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
+        massCancels.onImportedEvent(origin, event);
+        closes.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
         if (event.getType() == EventType.CANCEL_PENDING) {
             request.reset(
@@ -82,16 +95,16 @@ public final class Lifecycle {
                 cancels.reportTargetCheck(event);
             }
         } else if (event.getType() == EventType.MASS_CANCEL_ACCEPTED) {
-            massCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
+            rules3MassCancels.addJob(origin, event.getAccountId(), event.getRequestId(), event.getInstrumentId());
         } else if (event.getType() == EventType.FENCE_VOTE && event.get(EventField.SITE) == state.getLocalSite()) {
             maintenance.awaitUsableReserve();
         } else if (event.getType() == EventType.SITE_JOINED || event.getType() == EventType.PROXY_JOIN_VOTE) {
             restartScans();
         } else if (event.getType() == EventType.POSTED && origin != state.getLocalSite()) {
-            massCancels.onImportedPosting(origin, event);
+            rules3MassCancels.onImportedPosting(origin, event);
         } else if (origin == state.getLocalSite() && startsRequest(event)) {
             // A replacement must not run again what its predecessor ran.
-            state.requests().raiseFloor(event.getAccountId(), event.getRequestId());
+            state.requests().markEvicted(event.getAccountId(), event.getRequestId());
         }
     }
 
@@ -117,12 +130,12 @@ public final class Lifecycle {
 
     /** Returns whether {@link #runUrgentStep} has work. */
     public boolean hasUrgentWork() {
-        return massCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
+        return rules3MassCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
     }
 
     public void runUrgentStep() {
-        if (massCancels.hasJob()) {
-            massCancels.runStep();
+        if (rules3MassCancels.hasJob()) {
+            rules3MassCancels.runStep();
         } else if (postings.hasQueuedReview()) {
             reviewPosting(postings.takeQueuedReview());
         } else {
@@ -132,6 +145,21 @@ public final class Lifecycle {
 
     /** Returns the shard time from which {@link #runScanStep} has work. */
     public long getNextScanNanos() {
+        return Math.min(sweep.getNextStepNanos(), getNextShardScanNanos());
+    }
+
+    public void runScanStep() {
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (sweep.getNextStepNanos() <= nowNanos && (sweptLast.get() == 0 || getNextShardScanNanos() > nowNanos)) {
+            sweptLast.set(1);
+            sweep.runStep();
+        } else {
+            sweptLast.set(0);
+            runShardScanStep();
+        }
+    }
+
+    private long getNextShardScanNanos() {
         boolean scanning = postingScan.isActive()
                 || pendingScan.isActive()
                 || bookScan.isActive()
@@ -139,7 +167,7 @@ public final class Lifecycle {
         return scanning || hasUnscannedTransition() ? 0 : maintenance.getNextScanNanos();
     }
 
-    public void runScanStep() {
+    private void runShardScanStep() {
         if (hasUnscannedTransition()) {
             restartScans();
         } else if (postingScan.isActive()) {
@@ -168,6 +196,10 @@ public final class Lifecycle {
 
     MassCancels getMassCancels() {
         return massCancels;
+    }
+
+    VenueCloses getCloses() {
+        return closes;
     }
 
     DeferredCancels getDeferredCancels() {

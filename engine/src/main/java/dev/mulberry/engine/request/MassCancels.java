@@ -1,150 +1,107 @@
 package dev.mulberry.engine.request;
 
-import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.EventLog;
-import dev.mulberry.engine.ledger.Postings;
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.state.CircularLists;
-import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.RowQueue;
-import dev.mulberry.protocol.Protocol;
+import dev.mulberry.engine.ledger.Withdrawals;
 
 /**
- * Works through mass cancels one target at a time, oldest request first.
- *
- * <p>The accepting site cancels every posting that it knows and its own orders. Each other site, when it imports the
- * event, cancels its own orders and any postings of its own that the first site did not know.
- *
- * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it arrives, and
- * cancels such a posting when it imports it: the posting's own site may be lost before it hears.
+ * Decides what a mass cancel withdraws: all that each site accepted for the account before that site learnt of it, whatever the
+ * request ids. Its own id serves only to recognize a repeat, which must spare what the account has placed since the first copy.
  */
 public final class MassCancels {
-    /** The request id of a mass cancel that no client sent. It has no id limit, so it applies at one site only. */
+    /** The request id of a mass cancel that no client sent. It is not logged, and covers only what this site knows. */
     public static final long UNSOLICITED = Long.MAX_VALUE;
 
-    private static final int LATE_TARGET_RULES_VERSION = 3;
-
-    private static final RowLayout LAYOUT = new RowLayout();
-    private static final int ACCOUNT_ID = LAYOUT.addLong();
-    private static final int REQUEST_ID = LAYOUT.addLong();
-    private static final int INSTRUMENT_ID = LAYOUT.addLong();
-    private static final int ORIGIN = LAYOUT.addLong();
-    private static final int STARTED = LAYOUT.addLong();
-    private static final int UNVISITED_POSTINGS = LAYOUT.addLong();
-    private static final int UNVISITED_ORDERS = LAYOUT.addLong();
-
     private final ShardState state;
-    private final Postings postings;
-    private final WaitingOrders orders;
+    private final Withdrawals withdrawals;
+    private final CancelScopes scopes;
     private final EventLog log;
-    private final Cancels cancels;
-    private final int localSite;
+    private final WithdrawalSweep sweep;
+    private final Rules3MassCancels rules3MassCancels;
 
-    /** Holds only jobs whose account has something to cancel; each entry works on it. */
-    private final RowQueue jobs;
-
-    private final Request cancel = new Request();
-
-    MassCancels(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+    MassCancels(ShardState state, EventLog log, WithdrawalSweep sweep, Rules3MassCancels rules3MassCancels) {
         this.state = state;
-        postings = state.postings();
-        this.orders = orders;
+        withdrawals = state.withdrawals();
+        scopes = withdrawals.getScopes();
         this.log = log;
-        this.cancels = cancels;
-        localSite = state.getLocalSite();
-        jobs = new RowQueue(state.store(), "massCancels.jobs", LAYOUT.getWidth());
+        this.sweep = sweep;
+        this.rules3MassCancels = rules3MassCancels;
     }
 
-    void acceptRequest(Request request) {
-        if (request.requestId != UNSOLICITED) {
-            log.append(log.beginAnswer(
-                    EventType.MASS_CANCEL_ACCEPTED, request.accountId, request.requestId, request.instrumentId));
-        }
-        addJob(localSite, request.accountId, request.requestId, request.instrumentId);
+    /**
+     * Returns whether this site has applied {@code request}. The client library repeats a mass cancel of any age when it reconnects.
+     * Otherwise an old id is taken for a new request, because a program that always uses one id must not be ignored.
+     */
+    boolean isRepeat(Request request, boolean afterReconnection) {
+        long ageNanos =
+                scopes.findAgeNanos(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
+        return ageNanos != CancelScopes.UNKNOWN_AGE
+                && (afterReconnection || ageNanos <= state.settings().requestRetentionNanos());
     }
 
-    void addJob(int origin, int accountId, long requestId, int instrumentId) {
-        if (requestId != UNSOLICITED && state.controls().getRulesVersion() >= LATE_TARGET_RULES_VERSION) {
-            state.requests().addMassCancel(origin, accountId, requestId, instrumentId);
-        }
-        boolean hasTargets = postings.getAccountLists().getSize(accountId) > 0
-                || orders.getAccountLists().getSize(accountId) > 0;
-        if (hasTargets && !state.membership().isJoining()) {
-            int job = jobs.append(accountId);
-            jobs.set(job, REQUEST_ID, requestId);
-            jobs.set(job, INSTRUMENT_ID, instrumentId);
-            jobs.set(job, ORIGIN, origin);
+    void acceptRequest(Request request, boolean afterReconnection) {
+        if (state.controls().getRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
+            rules3MassCancels.acceptRequest(request);
+        } else if (request.requestId == UNSOLICITED) {
+            withdrawKnownRows(request.accountId, request.instrumentId);
+        } else if (!isRepeat(request, afterReconnection)) {
+            logRequest(request, afterReconnection);
         }
     }
 
-    void onImportedPosting(int origin, Event posted) {
-        long massCancelId = state.requests()
-                .findCoveringMassCancel(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
-        if (massCancelId == 0) {
-            return;
-        }
-        if (!log.canAppend()) {
-            addJob(localSite, posted.getAccountId(), massCancelId, posted.getInstrumentId());
-            return;
-        }
-        cancel.reset(posted.getAccountId(), massCancelId, posted.getInstrumentId(), posted.getRequestId());
-        cancels.cancelPosting(
-                cancel, postings.findAtSite(cancel.accountId, cancel.targetRequestId, cancel.instrumentId, origin));
+    /** Withdraws all that this site knows of the account, without an event. */
+    void withdrawKnownRows(int accountId, int instrumentId) {
+        scopes.addUnsolicitedCancel(withdrawals.findOrCreateScope(accountId, instrumentId));
+        sweep.startSweep(accountId);
     }
 
-    boolean hasJob() {
-        return !jobs.isEmpty();
-    }
-
-    /** Examines one posting or order of the oldest job. */
-    void runStep() {
-        int job = jobs.getHead();
-        int accountId = jobs.getInt(job, ACCOUNT_ID);
-        if (jobs.get(job, STARTED) == 0) {
-            jobs.set(job, STARTED, 1);
-            jobs.set(job, UNVISITED_POSTINGS, postings.getAccountLists().getSize(accountId));
-            jobs.set(job, UNVISITED_ORDERS, orders.getAccountLists().getSize(accountId));
-        }
-        int posting = visitNext(job, postings.getAccountLists(), UNVISITED_POSTINGS);
-        if (posting != NO_ROW) {
-            boolean responsible = jobs.get(job, ORIGIN) == localSite || postings.getPostingSite(posting) == localSite;
-            if (responsible
-                    && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
-                    && prepareCancel(job, postings, posting)) {
-                cancels.cancelPosting(cancel, posting);
+    void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.POSTED) {
+            onImportedPosting(origin, event);
+        } else if (event.getType() == EventType.MASS_CANCELLED) {
+            int scope = withdrawals.findOrCreateScope(event.getAccountId(), event.getInstrumentId());
+            if (scopes.findAgeNanos(scope, event.getRequestId()) != CancelScopes.UNKNOWN_AGE
+                    && !scopes.hasImportedAll(scope, origin)) {
+                scopes.addCopy(scope, origin, event.getRequestId());
+            } else {
+                scopes.addMassCancel(scope, origin, event.getRequestId());
             }
+            sweep.startSweep(event.getAccountId());
+        }
+    }
+
+    /** A session that outlives an upgrade repeats a mass cancel of the older rules, which keeps its meaning. */
+    private void logRequest(Request request, boolean afterReconnection) {
+        if (afterReconnection
+                && state.requests().mayBeRules3MassCancel(request.accountId, request.requestId, request.instrumentId)) {
+            rules3MassCancels.acceptRequest(request);
             return;
         }
-        int order = visitNext(job, orders.getAccountLists(), UNVISITED_ORDERS);
-        if (order == NO_ROW) {
-            jobs.removeHead();
-        } else if (prepareCancel(job, orders, order)) {
-            cancels.cancelOrder(cancel);
+        log.append(
+                log.beginAnswer(EventType.MASS_CANCELLED, request.accountId, request.requestId, request.instrumentId));
+        scopes.addMassCancel(
+                withdrawals.findOrCreateScope(request.accountId, request.instrumentId),
+                state.getLocalSite(),
+                request.requestId);
+        sweep.startSweep(request.accountId);
+    }
+
+    /** The posting's own site may be lost before it learns of the mass cancel or the disable. */
+    private void onImportedPosting(int origin, Event posted) {
+        int accountId = posted.getAccountId();
+        if (scopes.mayCoverTimestamp(posted.getTimestamp())
+                && (scopes.coverLastEvent(scopes.findScope(accountId, posted.getInstrumentId()), origin)
+                        || scopes.coverLastEvent(scopes.findScope(accountId, ALL_INSTRUMENTS), origin))) {
+            sweep.startSweep(accountId);
         }
-    }
-
-    private int visitNext(int job, CircularLists lists, int unvisitedColumn) {
-        int accountId = jobs.getInt(job, ACCOUNT_ID);
-        long unvisitedCount = Math.min(jobs.get(job, unvisitedColumn), lists.getSize(accountId));
-        jobs.set(job, unvisitedColumn, Math.max(0, unvisitedCount - 1));
-        return unvisitedCount == 0 ? NO_ROW : lists.rotate(accountId);
-    }
-
-    /** Points {@link #cancel} at {@code row}, and returns whether the job covers that row. */
-    private boolean prepareCancel(int job, RequestRows rows, int row) {
-        long requestId = jobs.get(job, REQUEST_ID);
-        int instrumentId = jobs.getInt(job, INSTRUMENT_ID);
-        cancel.reset(
-                rows.getAccountId(row),
-                requestId == UNSOLICITED ? 0 : requestId,
-                rows.getInstrumentId(row),
-                rows.getSecondKey(row));
-        return (requestId == UNSOLICITED || cancel.targetRequestId < requestId)
-                && (instrumentId == Protocol.ALL_INSTRUMENTS || instrumentId == cancel.instrumentId);
+        if (state.controls().isDisabled(accountId)
+                && state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+            withdrawKnownRows(accountId, ALL_INSTRUMENTS);
+        }
     }
 }

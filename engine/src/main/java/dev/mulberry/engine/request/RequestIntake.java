@@ -3,6 +3,7 @@ package dev.mulberry.engine.request;
 import dev.mulberry.engine.EngineListener;
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.event.Event;
@@ -12,6 +13,7 @@ import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.OrderProcessor;
@@ -28,6 +30,7 @@ public final class RequestIntake {
     private final AmendCommandDecoder amendDecoder = new AmendCommandDecoder();
     private final OrderCommandDecoder orderDecoder = new OrderCommandDecoder();
     private final CancelCommandDecoder cancelDecoder = new CancelCommandDecoder();
+    private final MassCancelCommandDecoder massCancelDecoder = new MassCancelCommandDecoder();
     private final Request request = new Request();
     private final Order order = new Order();
 
@@ -110,32 +113,111 @@ public final class RequestIntake {
         admitRequest(CancelCommandDecoder.TEMPLATE_ID, stopsTarget ? 0 : rowCount);
     }
 
-    public void applyMassCancel(int accountId, long requestId, int instrumentId) {
-        request.reset(accountId, requestId, instrumentId, 0);
-        if (!RequestRules.isValidId(accountId) || requestId <= 0 || instrumentId < Protocol.ALL_INSTRUMENTS) {
+    /** Applies a mass cancel command whose body has {@code length} bytes. */
+    public void applyMassCancel(DirectBuffer buffer, int offset, int length) {
+        MassCancelCommandDecoder command = massCancelDecoder.wrap(
+                buffer, offset, MassCancelCommandDecoder.BLOCK_LENGTH, MassCancelCommandDecoder.SCHEMA_VERSION);
+        boolean hasAllFields = length >= MassCancelCommandDecoder.BLOCK_LENGTH && hasWithdrawalRules();
+        request.reset(
+                command.accountId(),
+                command.requestId(),
+                command.instrumentId(),
+                hasAllFields ? command.targetRequestId() : 0);
+        if (!validateMassCancel()) {
+            return;
+        }
+        if (request.targetRequestId == 0) {
+            runMassCancel(hasAllFields && command.afterReconnection() != 0);
+        } else {
+            withdrawRequest(command.atAllSites() != 0);
+        }
+    }
+
+    /** Cancels all that this site knows of an account that was disabled. */
+    public void cancelAccount(int accountId) {
+        request.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0);
+        if (validateMassCancel()) {
+            runMassCancel(/* afterReconnection= */ false);
+        }
+    }
+
+    /** Returns whether a cancel or a close has yet to be logged. Nothing may fill until it is. */
+    public boolean hasDeferredCancel() {
+        return lifecycle.getDeferredCancels().getCount() > 0
+                || lifecycle.getCloses().hasDueEvent();
+    }
+
+    /** Runs the close or the oldest deferred cancel. The shard must be able to append events. */
+    public void runDeferredCancel() {
+        if (lifecycle.getCloses().hasDueEvent()) {
+            lifecycle.getCloses().logDueEvents();
+            return;
+        }
+        switch (lifecycle.getDeferredCancels().removeOldest(request)) {
+            case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
+            case DeferredCancels.KIND_MASS_CANCEL ->
+                lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ false);
+            case DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION ->
+                lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ true);
+            default -> lifecycle.getCancels().cancelOrder(request);
+        }
+    }
+
+    /** Returns whether {@link #request} may run, and refuses it otherwise. */
+    private boolean validateMassCancel() {
+        boolean hasValidScope = request.targetRequestId == 0
+                ? request.instrumentId >= Protocol.ALL_INSTRUMENTS
+                : request.targetRequestId > 0 && RequestRules.isValidId(request.instrumentId);
+        if (!RequestRules.isValidId(request.accountId) || request.requestId <= 0 || !hasValidScope) {
             refuseRequest(Reason.INVALID_ARGUMENT);
         } else if (log.getRefusalReason() == Reason.SITE_RETIRED) {
             refuseRequest(Reason.SITE_RETIRED);
-        } else if (log.canAppend()) {
-            lifecycle.getMassCancels().acceptRequest(request);
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void runMassCancel(boolean afterReconnection) {
+        MassCancels massCancels = lifecycle.getMassCancels();
+        boolean needsNoEvent = hasWithdrawalRules()
+                && (request.requestId == MassCancels.UNSOLICITED || massCancels.isRepeat(request, afterReconnection));
+        if (log.canAppend() || needsNoEvent) {
+            massCancels.acceptRequest(request, afterReconnection);
         } else if (lifecycle.getDeferredCancels().getCount() >= state.settings().maxLiveRows()) {
             refuseRequest(Reason.OVERLOADED);
         } else {
-            deferCancel(DeferredCancels.KIND_MASS_CANCEL);
+            deferCancel(
+                    afterReconnection
+                            ? DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION
+                            : DeferredCancels.KIND_MASS_CANCEL);
         }
     }
 
-    public boolean hasDeferredCancel() {
-        return lifecycle.getDeferredCancels().getCount() > 0;
+    /** Ends the target of {@link #request}, which its session sent before that mass cancel, whether or not it has arrived. */
+    private void withdrawRequest(boolean atAllSites) {
+        RequestTable.Status status =
+                state.requests().getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
+        int rowCount =
+                state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
+        boolean mayBeElsewhere = atAllSites
+                && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED)
+                && rowCount < state.settings().maxLiveRows();
+        state.requests().addTombstone(request.accountId, request.targetRequestId, request.instrumentId);
+        if (!mayBeElsewhere
+                && !lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId)) {
+            return;
+        }
+        if (log.canAppend()) {
+            lifecycle.getCancels().startCancel(request);
+        } else {
+            lifecycle.getCancels().stopPostings(request);
+            deferCancel(DeferredCancels.KIND_CANCEL);
+        }
     }
 
-    /** Runs the oldest deferred cancel. The shard must be able to append events. */
-    public void runDeferredCancel() {
-        switch (lifecycle.getDeferredCancels().removeOldest(request)) {
-            case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
-            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().acceptRequest(request);
-            default -> lifecycle.getCancels().cancelOrder(request);
-        }
+    private boolean hasWithdrawalRules() {
+        return state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION;
     }
 
     /** Runs {@link #request} unless it ran before; {@code rowCount} is the size of the table that it may grow. */

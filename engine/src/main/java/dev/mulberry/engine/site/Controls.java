@@ -21,6 +21,8 @@ public final class Controls {
     private final IntMap disconnectTimeoutsMillis;
     private final SmallTable policyValues;
     private final Scalar rulesVersion;
+    private final Scalar closeCount;
+    private final Scalar postingCloseCount;
 
     public Controls(StateStore store) {
         version = store.createScalar("controls.version");
@@ -30,6 +32,8 @@ public final class Controls {
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
         policyValues = store.createSmallTable("controls.policyValues", PARK_IDLE_MILLIS + 1, 1);
         rulesVersion = store.createScalar("controls.rulesVersion");
+        closeCount = store.createScalar("controls.closeCount");
+        postingCloseCount = store.createScalar("controls.postingCloseCount");
         setPolicySettings(PolicySettings.DEFAULT);
     }
 
@@ -68,6 +72,21 @@ public final class Controls {
 
     public int[] getHaltedInstrumentIds() {
         return haltedInstruments.getSortedKeys();
+    }
+
+    /** Returns how many closes the operator has ordered. */
+    public int getCloseCount() {
+        return closeCount.getInt();
+    }
+
+    /** Returns how many of them cancel all postings. */
+    public int getPostingCloseCount() {
+        return postingCloseCount.getInt();
+    }
+
+    public void raiseCloseCounts(int newCloseCount, int newPostingCloseCount) {
+        closeCount.set(Math.max(getCloseCount(), newCloseCount));
+        postingCloseCount.set(Math.max(getPostingCloseCount(), newPostingCloseCount));
     }
 
     public boolean isDisabled(int accountId) {

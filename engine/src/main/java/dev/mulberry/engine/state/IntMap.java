@@ -15,6 +15,10 @@ public final class IntMap {
         rows = new KeyedRows(store, name, LAYOUT);
     }
 
+    public boolean isEmpty() {
+        return rows.getCount() == 0;
+    }
+
     public int get(int key) {
         int row = rows.getCount() == 0 ? NO_ROW : rows.findRow(key, 0);
         return row == NO_ROW ? 0 : rows.getTable().getInt(row, VALUE);

@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
@@ -49,6 +50,7 @@ final class Change {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 yield PolicyKeys.isReadable(setting.key(), setting.value());
             }
+            case CloseVenueDecoder.TEMPLATE_ID -> true;
             default -> message.getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;
         };
     }

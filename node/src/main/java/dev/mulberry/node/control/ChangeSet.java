@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.AddRestrictionEncoder;
+import dev.mulberry.node.control.codec.CloseVenueEncoder;
 import dev.mulberry.node.control.codec.CompleteCommandEncoder;
 import dev.mulberry.node.control.codec.CompleteInstallationEncoder;
 import dev.mulberry.node.control.codec.DefineAccountsEncoder;
@@ -134,6 +135,10 @@ public final class ChangeSet {
         endChange(beginChange(new AddRestrictionEncoder())
                 .kind(restriction.kind())
                 .subjectId(restriction.subjectId()));
+    }
+
+    void closeVenue(boolean cancelPostings) {
+        endChange(beginChange(new CloseVenueEncoder()).cancelPostings((short) (cancelPostings ? 1 : 0)));
     }
 
     void removeRestriction(Restriction restriction) {

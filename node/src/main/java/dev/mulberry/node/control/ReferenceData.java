@@ -29,6 +29,8 @@ public final class ReferenceData {
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
     private boolean venueHalted;
+    private int closeCount;
+    private int postingCloseCount;
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
     private InstrumentRules[] instrumentRules = {};
@@ -46,6 +48,8 @@ public final class ReferenceData {
         instruments = original.instruments;
         accounts = original.accounts;
         venueHalted = original.venueHalted;
+        closeCount = original.closeCount;
+        postingCloseCount = original.postingCloseCount;
         haltedInstruments = original.haltedInstruments;
         delistedInstruments = original.delistedInstruments;
         instrumentRules = original.instrumentRules;
@@ -104,6 +108,15 @@ public final class ReferenceData {
 
     public boolean isVenueHalted() {
         return venueHalted;
+    }
+
+    public int getCloseCount() {
+        return closeCount;
+    }
+
+    /** Returns how many of the closes cancelled all postings. */
+    public int getPostingCloseCount() {
+        return postingCloseCount;
     }
 
     /** Returns whether the instrument is halted or delisted, or the whole venue is halted. */
@@ -188,6 +201,13 @@ public final class ReferenceData {
     public ReferenceData withVenueHalted(boolean halted) {
         ReferenceData copy = new ReferenceData(this);
         copy.venueHalted = halted;
+        return copy;
+    }
+
+    public ReferenceData withClose(boolean cancelPostings) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.closeCount++;
+        copy.postingCloseCount += cancelPostings ? 1 : 0;
         return copy;
     }
 

@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.CompleteInstallationDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
@@ -144,6 +145,8 @@ final class ReferenceState {
                     setRestricted(removed, restrictionsByChangeId.containsValue(removed));
                 }
             }
+            case CloseVenueDecoder.TEMPLATE_ID ->
+                data = data.withClose(message.decode(new CloseVenueDecoder()).cancelPostings() != 0);
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());

@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
@@ -14,7 +15,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * On a shard's leader, proposes the difference between the node's reference data and the engine's halts, disabled accounts
+ * On a shard's leader, proposes the difference between the node's reference data and the engine's closes, halts, disabled accounts
  * and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a newer one.
  */
 final class ShardControlService implements ShardService {
@@ -25,6 +26,7 @@ final class ShardControlService implements ShardService {
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
     private long proposedVersion;
+    private int proposedCloseCount;
 
     ShardControlService(Shard shard, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
@@ -39,6 +41,7 @@ final class ShardControlService implements ShardService {
     @Override
     public void onLeadershipLost() {
         proposedVersion = 0;
+        proposedCloseCount = 0;
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
 
@@ -53,10 +56,22 @@ final class ShardControlService implements ShardService {
         // The difference is taken against applied state, so the previous one must have been applied.
         if (data.getVersion() > appliedVersion && appliedVersion >= proposedVersion) {
             proposedVersion = data.getVersion();
+            proposeClose(data, shard.getEngine());
             proposeDifference(data, shard.getEngine());
+        } else if (data.getVersion() <= appliedVersion) {
+            proposeClose(data, shard.getEngine());
         }
         // A common grid lets all shards of a loop share one wake-up.
         return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
+    }
+
+    /** Precedes a resume of the same version. A shard that is still being upgraded applies the close once its rules have one. */
+    private void proposeClose(ReferenceData data, ShardEngine engine) {
+        if (data.getCloseCount() > Math.max(proposedCloseCount, engine.getCloseCount())
+                && engine.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+            proposedCloseCount = data.getCloseCount();
+            proposeCommand(commands.writeClose(data.getCloseCount(), data.getPostingCloseCount()));
+        }
     }
 
     private void proposeDifference(ReferenceData data, ShardEngine engine) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -12,9 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The operator commands for halts, quota policy and sites. */
+/** The operator commands for halts, the close, quota policy and sites. */
 final class VenueCommands {
     private static final int MAX_SETTING_LENGTH = 64;
+    private static final String CANCEL_POSTINGS = "cancel-postings";
 
     private VenueCommands() {}
 
@@ -27,6 +29,10 @@ final class VenueCommands {
                 "resume",
                 Scope.SITE_LEADER,
                 (rows, changes) -> resumeTrading(rows.getFirst().getText(0), changes));
+        control.registerEdit(
+                "close",
+                Scope.SITE_LEADER,
+                (rows, changes) -> closeVenue(rows.getFirst().getText(0), changes, node));
         control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
         control.registerEdit(
                 "site.retire",
@@ -41,6 +47,21 @@ final class VenueCommands {
     private static String haltTrading(String symbol, ChangeSet changes) {
         changes.addRestriction(parseHalt(symbol, changes.getData()));
         return "halted " + (symbol.isEmpty() ? "the venue" : symbol);
+    }
+
+    private static String closeVenue(String option, ChangeSet changes, NodeContext node) {
+        if (!option.isEmpty() && !option.equals(CANCEL_POSTINGS)) {
+            throw new CommandException("expected '" + CANCEL_POSTINGS + "' or no argument, not '" + option + "'");
+        }
+        if (node.getSiteRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
+            throw new CommandException(
+                    "close needs rules_version " + Withdrawals.FIRST_RULES_VERSION + ", but this site has "
+                            + node.getSiteRulesVersion() + "; upgrade and start every node, or use halt");
+        }
+        haltTrading("", changes);
+        changes.closeVenue(!option.isEmpty());
+        return "closed the venue: trading is halted, DAY orders expire and postings "
+                + (option.isEmpty() ? "stay" : "are cancelled");
     }
 
     private static String resumeTrading(String symbol, ChangeSet changes) {

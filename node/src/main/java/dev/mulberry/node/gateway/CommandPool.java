@@ -1,11 +1,18 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.protocol.LogPosition;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 
 /** Reuses a loop's {@link PendingCommand}s and counts those in use. {@link AdmissionControl} bounds that count. */
 final class CommandPool {
     private final ArrayDeque<PendingCommand> freeCommands = new ArrayDeque<>();
+    private final CommandWriter commands = new CommandWriter();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private int usedCount;
 
     int getUsedCount() {
@@ -17,10 +24,29 @@ final class CommandPool {
         engineCommand.getBytes(0, command.bytes, 0, length);
         command.length = length;
         command.transmitted = false;
+        int templateId = header.wrap(engineCommand, 0).templateId();
+        command.withdrawable =
+                templateId == OrderCommandDecoder.TEMPLATE_ID || templateId == PostCommandDecoder.TEMPLATE_ID;
         command.streamPosition = PendingCommand.UNKNOWN_POSITION;
         command.setSession(session);
         session.addPendingCommands(1);
         usedCount++;
+        return command;
+    }
+
+    /** Returns a command that ends one request for the mass cancel {@code massCancelId}, and has no answer of its own. */
+    PendingCommand acquireWithdrawal(
+            Session session, long massCancelId, int instrumentId, long targetRequestId, boolean atAllSites) {
+        int length = commands.writeWithdrawal(
+                session.getAccount().id(), massCancelId, instrumentId, targetRequestId, atAllSites);
+        PendingCommand command = acquireCommand(session, commands.getBuffer(), length);
+        command.requestId = massCancelId;
+        command.instrumentId = instrumentId;
+        command.cancel = true;
+        command.cancelTargetId = PendingCommand.NO_TARGET;
+        command.arrivalNanos = session.getLastReceiveNanos();
+        command.requiredCursor.setAll(_ -> LogPosition.START);
+        command.massCancel = PendingCommand.MassCancelProgress.createUnanswered();
         return command;
     }
 

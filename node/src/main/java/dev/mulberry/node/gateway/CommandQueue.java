@@ -82,10 +82,11 @@ final class CommandQueue {
             command.streamPosition = stream.delivered.get(context.getNode().getSite());
         }
         if (progress.isLost(command.requiredCursor)) {
+            withdrawIfOvertaken(command);
             progress.sendPassedCutoffs(command.getSession(), command.requiredCursor);
             context.rejectCommand(command, ShardProgress.HISTORY_LOST);
         } else if (started && progress.getCursor().covers(command.requiredCursor)) {
-
+            withdrawIfOvertaken(command);
             unsent.add(command);
         } else {
             held.add(command);
@@ -99,6 +100,7 @@ final class CommandQueue {
         while (!unsent.isEmpty() && nextNumber - firstNumber < inFlight.length) {
             PendingCommand command = unsent.remove();
             if (isAbandoned(command)) {
+                withdrawIfOvertaken(command);
                 pool.releaseCommand(command);
                 continue;
             }
@@ -127,6 +129,7 @@ final class CommandQueue {
     void onRefused(long commandNumber, Reason reason) {
         PendingCommand command = takeInFlight(commandNumber);
         if (command != null) {
+            withdrawIfOvertaken(command);
             context.rejectCommand(command, Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));
         }
     }
@@ -181,8 +184,20 @@ final class CommandQueue {
                 commands.add(command);
             } else {
                 boolean caughtUp = progress.getCursor().covers(command.requiredCursor);
+                withdrawIfOvertaken(command);
                 context.rejectCommand(command, caughtUp ? UNAVAILABLE : ShardProgress.NOT_CAUGHT_UP);
             }
+        }
+    }
+
+    /** Keeps every copy of a request from running after a mass cancel that its session created later. */
+    private void withdrawIfOvertaken(PendingCommand command) {
+        Session session = command.getSession();
+        long massCancelId = session.getMassCancels().findCoveringId(command.requestId, command.instrumentId);
+        if (massCancelId != SessionMassCancels.NOT_COVERED && command.withdrawable) {
+            unsent.add(pool.acquireWithdrawal(
+                    session, massCancelId, command.instrumentId, command.requestId, /* atAllSites= */ false));
+            context.requestChannelPoll(shardId);
         }
     }
 

@@ -140,6 +140,8 @@ final class GatewayContext {
         }
         if (massCancel != null) {
             massCancel.refused = true;
+        } else if (command.withdrawable) {
+            command.getSession().getMassCancels().recordRefusal(command.requestId, command.instrumentId);
         }
         commandPool.releaseCommand(command);
     }

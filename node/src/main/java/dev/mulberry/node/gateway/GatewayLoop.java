@@ -35,6 +35,7 @@ import dev.mulberry.protocol.SelectShardsDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryDecoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
 import dev.mulberry.protocol.UnsubscribeDecoder;
+import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -227,6 +228,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case PostDecoder.TEMPLATE_ID -> requests.onPost(session, frame);
                 case CancelDecoder.TEMPLATE_ID -> requests.onCancel(session, frame);
                 case MassCancelDecoder.TEMPLATE_ID -> requests.onMassCancel(session, frame);
+                case WithdrawRequestDecoder.TEMPLATE_ID -> requests.onWithdrawRequest(session, frame);
                 case HeartbeatDecoder.TEMPLATE_ID -> heartbeats.onHeartbeat(session, frame);
                 case SelectShardsDecoder.TEMPLATE_ID -> sessions.onSelectShards(session, frame);
                 case SubscribeReportsDecoder.TEMPLATE_ID -> sessions.onSubscribeReports(session, frame);

@@ -17,6 +17,14 @@ final class PendingCommand {
     static final class MassCancelProgress {
         int remainingShardCount;
         boolean refused;
+
+        /** Returns a progress that reports neither acceptance nor refusal. */
+        static MassCancelProgress createUnanswered() {
+            MassCancelProgress progress = new MassCancelProgress();
+            progress.remainingShardCount = Integer.MAX_VALUE;
+            progress.refused = true;
+            return progress;
+        }
     }
 
     /** The engine command. */
@@ -34,6 +42,9 @@ final class PendingCommand {
 
     @Nullable
     MassCancelProgress massCancel;
+
+    /** Whether it is a posting or an order, which a later mass cancel of its session ends. */
+    boolean withdrawable;
 
     long arrivalNanos;
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */

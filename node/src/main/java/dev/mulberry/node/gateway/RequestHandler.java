@@ -15,6 +15,7 @@ import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -63,6 +64,7 @@ final class RequestHandler {
         frame.decode(post);
         int shardId = findShard(post.instrumentId());
         if (shedRequest(session, post.requestId(), shardId, /* isPost= */ true)) {
+            session.getMassCancels().recordRefusal(post.requestId(), post.instrumentId());
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
@@ -103,6 +105,7 @@ final class RequestHandler {
         frame.decode(order);
         int shardId = findShard(order.instrumentId());
         if (shedRequest(session, order.requestId(), shardId, /* isPost= */ false)) {
+            session.getMassCancels().recordRefusal(order.requestId(), order.instrumentId());
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
@@ -144,7 +147,17 @@ final class RequestHandler {
         if (!validateRequest(session, requestId, admitted ? null : AdmissionControl.OVERLOADED)) {
             return;
         }
-        int length = commands.writeMassCancel(session.getAccount().id(), requestId, instrumentId);
+        SessionMassCancels massCancels = session.getMassCancels();
+        massCancels.recordMassCancel(
+                requestId,
+                instrumentId,
+                (targetId, targetInstrumentId) ->
+                        submitWithdrawal(session, requestId, targetInstrumentId, targetId, /* atAllSites= */ false));
+        int length = commands.writeMassCancel(
+                session.getAccount().id(),
+                requestId,
+                instrumentId,
+                massCancels.isAfterReconnection(session.getLastReceiveNanos()));
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
         PendingCommand.MassCancelProgress progress = new PendingCommand.MassCancelProgress();
         progress.remainingShardCount = shardCount;
@@ -156,6 +169,32 @@ final class RequestHandler {
             } else {
                 routeCommand(findShard(command.instrumentId), command);
             }
+        }
+    }
+
+    void onWithdrawRequest(Session session, Frame frame) {
+        WithdrawRequestDecoder request = frame.decode(new WithdrawRequestDecoder());
+        cursor.setAll(_ -> LogPosition.START);
+        Rejection rejection = AdmissionControl.admitsCancel(context.getCommandPool(), session)
+                ? RequestValidator.checkRequestId("targetRequestId", request.targetRequestId())
+                : AdmissionControl.OVERLOADED;
+        if (validateRequest(session, request.massCancelId(), rejection)) {
+            submitWithdrawal(
+                    session,
+                    request.massCancelId(),
+                    request.instrumentId(),
+                    request.targetRequestId(),
+                    request.atAllSitesRaw() != 0);
+        }
+    }
+
+    private void submitWithdrawal(
+            Session session, long massCancelId, int instrumentId, long targetRequestId, boolean atAllSites) {
+        int shardId = findShard(instrumentId);
+        if (shardId != UNKNOWN_SHARD) {
+            channels.get(shardId)
+                    .submitCommand(context.getCommandPool()
+                            .acquireWithdrawal(session, massCancelId, instrumentId, targetRequestId, atAllSites));
         }
     }
 

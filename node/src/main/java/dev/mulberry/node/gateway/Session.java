@@ -37,6 +37,7 @@ final class Session {
     private record Cutoff(int shardId, int origin, long lastPosition) {}
 
     private final Set<Cutoff> sentCutoffs = new HashSet<>();
+    private final SessionMassCancels massCancels = new SessionMassCancels();
     private final GatewayContext context;
     private final ClientConnection connection;
 
@@ -191,6 +192,10 @@ final class Session {
 
     int getDisconnectTimeoutMillis() {
         return disconnectTimeoutMillis;
+    }
+
+    SessionMassCancels getMassCancels() {
+        return massCancels;
     }
 
     int getPendingCommandCount() {

@@ -199,6 +199,9 @@ final class SessionRegistry {
             checkEntry(entry.shard(), 0, cursor.hasNegativePosition());
             cursorsByShard.put((int) entry.shard(), cursor);
         }
+        if (!cursorsByShard.isEmpty()) {
+            session.getMassCancels().recordReconnection(context.getNowNanos());
+        }
         Cursor[] unconfirmedByShard = new Cursor[channels.size()];
         Arrays.setAll(unconfirmedByShard, _ -> new Cursor());
         for (SubscribeReportsDecoder.UnconfirmedDecoder entry : request.unconfirmed()) {

@@ -27,6 +27,7 @@ public final class Checkers {
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
+    private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -73,8 +74,8 @@ public final class Checkers {
         return requestChecker;
     }
 
-    void recordRequest(TrackedRequest<?> tracked) {
-        requestChecker.recordRequest(tracked, scheduler.getWallNanos());
+    void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
+        requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
     }
 
     private final class ReplicaObserver implements ShardService {
@@ -95,6 +96,7 @@ public final class Checkers {
                         new CommittedEvent(
                                 new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event)));
             }
+            withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
         }
 
@@ -127,6 +129,7 @@ public final class Checkers {
             requestChecker.checkCommit(committed);
             escrowChecker.checkCommit(committed);
             answerChecker.checkCommit(committed);
+            withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine());
         }
 
         private TimestampChecker.ViewKey getViewKey() {

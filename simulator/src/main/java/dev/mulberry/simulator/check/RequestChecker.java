@@ -7,8 +7,6 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.protocol.LogPosition;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -19,11 +17,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused or mass-cancelled. */
+/** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused. */
 final class RequestChecker {
     private static final class Execution {
         final TrackedRequest<?> tracked;
         final long sentWallNanos;
+        final long firstIdOfSession;
         final List<CommittedEvent> fills = new ArrayList<>();
 
         @Nullable
@@ -33,25 +32,24 @@ final class RequestChecker {
         boolean hasStarted;
         long filledQuantity;
 
-        Execution(TrackedRequest<?> tracked, long sentWallNanos) {
+        Execution(TrackedRequest<?> tracked, long sentWallNanos, long firstIdOfSession) {
+            this.firstIdOfSession = firstIdOfSession;
             this.tracked = tracked;
             this.sentWallNanos = sentWallNanos;
         }
     }
 
     private final Map<RequestKey, Execution> executions = new HashMap<>();
-
-    private final Map<Integer, List<CommittedEvent>> massCancelsByAccount = new HashMap<>();
     private final CommittedLogs logs;
 
     RequestChecker(CommittedLogs logs) {
         this.logs = logs;
     }
 
-    void recordRequest(TrackedRequest<?> tracked, long trueWallNanos) {
+    void recordRequest(TrackedRequest<?> tracked, long trueWallNanos, long firstIdOfSession) {
         Execution earlier = executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
-                new Execution(tracked, trueWallNanos));
+                new Execution(tracked, trueWallNanos, firstIdOfSession));
         if (earlier != null) {
             earlier.isRepeated = true;
         }
@@ -70,19 +68,25 @@ final class RequestChecker {
 
     void checkCommit(CommittedEvent committed) {
         Event event = committed.event();
-        boolean isFirstEvent = event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST);
-        if (isFirstEvent && event.getType() != EventType.ORDER_CANCELLED) {
+        if (isStart(event)) {
             checkStart(getExecution(event.getAccountId(), event.getRequestId()), committed);
-            checkNotMassCancelled(committed);
-        }
-        if (event.getType() == EventType.MASS_CANCEL_ACCEPTED) {
-            massCancelsByAccount
-                    .computeIfAbsent(event.getAccountId(), _ -> new ArrayList<>())
-                    .add(committed);
         }
         if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
             checkOrderTerms(getExecution(event.getAccountId(), event.getRequestId()), committed);
         }
+    }
+
+    /** Returns whether {@code event} is the first of a posting or an order. */
+    static boolean isStart(Event event) {
+        return event.getType() == EventType.POSTED
+                || (event.hasFlag(Event.FLAG_FIRST) && event.getType() != EventType.ORDER_CANCELLED);
+    }
+
+    /** Returns whether one session sent {@code request} and then {@code laterRequestId}. */
+    boolean precedesInSession(RequestKey request, long laterRequestId) {
+        return request.requestId() < laterRequestId
+                && getExecution(request.accountId(), request.requestId()).firstIdOfSession
+                        == getExecution(request.accountId(), laterRequestId).firstIdOfSession;
     }
 
     private static void checkStart(Execution execution, CommittedEvent committed) {
@@ -96,22 +100,6 @@ final class RequestChecker {
                 behindNanos,
                 committed);
         execution.hasStarted = true;
-    }
-
-    /** A replacement site is exempt, because the mass cancel may have been lost with its predecessor. */
-    private void checkNotMassCancelled(CommittedEvent start) {
-        for (CommittedEvent massCancel :
-                massCancelsByAccount.getOrDefault(start.event().getAccountId(), List.of())) {
-            int instrumentId = massCancel.event().getInstrumentId();
-            boolean isSameLog = massCancel.id().shard() == start.id().shard()
-                    && massCancel.id().origin() == start.id().origin()
-                    && LogPosition.getIncarnation(start.id().position()) == 0;
-            boolean isCovered =
-                    start.event().getRequestId() < massCancel.event().getRequestId()
-                            && (instrumentId == Protocol.ALL_INSTRUMENTS
-                                    || instrumentId == start.event().getInstrumentId());
-            require(!(isSameLog && isCovered), "%s ran after %s", start, massCancel);
-        }
     }
 
     private void checkOrderTerms(Execution execution, CommittedEvent committed) {

@@ -61,6 +61,7 @@ public final class SessionChecker implements SessionListener {
     private long[][] seenPositions = createPositionTable();
 
     private long[][] reportedPositions = createPositionTable();
+    private long firstIdOfSession;
     private int seenResetCount;
     private boolean hasMissedReports;
     private boolean isConnected;
@@ -76,7 +77,8 @@ public final class SessionChecker implements SessionListener {
         TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site, logs.createLossTest());
         recorder.recordOccurrence("client.requests", tracked);
         requestsById.put(request.requestId(), tracked);
-        checkers.recordRequest(tracked);
+        firstIdOfSession = firstIdOfSession == 0 ? request.requestId() : firstIdOfSession;
+        checkers.recordRequest(tracked, firstIdOfSession);
         return tracked;
     }
 
@@ -222,6 +224,7 @@ public final class SessionChecker implements SessionListener {
         require(isExpired && checkers.hasRetention(), "session of account %d ended: %s", accountId, cause);
         recorder.recordOccurrence("client.history_expired", accountId);
         hasMissedReports = true;
+        firstIdOfSession = 0;
         reportedPositions = createPositionTable();
         allowOlderState();
     }

@@ -33,6 +33,10 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
                                         "",
                                         simulation.getInstruments().getFirst().symbol())))),
                 new FaultKind(
+                        "close",
+                        () -> restrictTrading(
+                                "close", choices.chooseElement(List.of("", "cancel-postings")), "resume", "")),
+                new FaultKind(
                         "account_disabled",
                         () -> restrictTrading(
                                 "accounts.disable",
@@ -69,10 +73,14 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
     }
 
     private Fault restrictTrading(String command, String undoCommand, String target) {
+        return restrictTrading(command, target, undoCommand, target);
+    }
+
+    private Fault restrictTrading(String command, String argument, String undoCommand, String undoArgument) {
         Operator operator = simulation.getOperator(choices.chooseSiteName());
-        CompletableFuture<String> restriction = operator.runCommand(command, target);
+        CompletableFuture<String> restriction = operator.runCommand(command, argument);
         return () -> {
-            var _ = restriction.thenCompose(_ -> operator.runCommand(undoCommand, target));
+            var _ = restriction.thenCompose(_ -> operator.runCommand(undoCommand, undoArgument));
         };
     }
 }

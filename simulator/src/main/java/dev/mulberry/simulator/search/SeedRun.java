@@ -7,6 +7,7 @@ import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import dev.mulberry.simulator.workload.RandomWorkload;
+import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,6 +29,7 @@ public record SeedRun(
         @Nullable Throwable failure) {
 
     private static final int MAX_NODES_PER_SITE = 16;
+    private static final List<Long> SECOND_PROCESS_IDS = List.of(1_000_000L, 1L << 48, Long.MAX_VALUE - 1_000_000);
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
@@ -75,6 +77,21 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
+    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first. */
+    private static void connectSecondProcesses(Simulation simulation, RandomChoices choices) {
+        for (SimulatedClient first : List.copyOf(simulation.getClients().subList(0, 2))) {
+            simulation
+                    .connectAccount(first.getAccount(), choices.chooseSiteName())
+                    .setLastRequestId(choices.chooseElement(SECOND_PROCESS_IDS));
+        }
+        // A session that starts later is not owed the reports of the other one's first requests.
+        simulation
+                .getClients()
+                .forEach(client -> simulation
+                        .getInstruments()
+                        .forEach(instrument -> simulation.awaitResult(client.readBook(instrument))));
+    }
+
     private static void runRounds(Simulation simulation) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
@@ -82,6 +99,7 @@ public record SeedRun(
             simulation.connectTrader(siteName);
         }
         Scheduler scheduler = simulation.getCluster().getScheduler();
+        connectSecondProcesses(simulation, new RandomChoices(simulation));
         RandomWorkload workload = new RandomWorkload(
                 scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;

@@ -35,7 +35,7 @@ public final class SimulatedClient {
 
     private static final int BOOK_DEPTH = 5;
 
-    private final AccountRole role;
+    private final Account account;
     private final SessionChecker checker;
     private final IntFunction<SessionDriver> driverFactory;
     private final Instrument defaultInstrument;
@@ -48,14 +48,23 @@ public final class SimulatedClient {
             Cluster cluster, Account account, String siteName, SessionChecker checker, Instrument defaultInstrument) {
         this.checker = checker;
         this.defaultInstrument = defaultInstrument;
-        role = account.role();
+        this.account = account;
         site = NodeId.parseSiteName(siteName);
         driverFactory = siteId -> new SessionDriver(cluster, siteId, account.name(), checker);
         driver = driverFactory.apply(site);
     }
 
+    public Account getAccount() {
+        return account;
+    }
+
+    /** Makes the session count its request ids from {@code requestId}, exclusive. */
+    public void setLastRequestId(long requestId) {
+        lastRequestId = requestId;
+    }
+
     public AccountRole getRole() {
-        return role;
+        return account.role();
     }
 
     public String getSiteName() {

@@ -7,13 +7,19 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Targets that are still in flight when their mass cancel is applied. */
-class MassCancelTest extends ThreeSiteFixture {
+/** Targets that are still in flight when a mass cancel of rules version 3 is applied, as in the replay of an older log. */
+class Rules3MassCancelTest extends ThreeSiteFixture {
     private static final long MASS_CANCEL_ID = 10;
+
+    @BeforeEach
+    void selectRulesVersion() {
+        venue.getSites().forEach(site -> site.rulesVersion = 3);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {INSTRUMENT, Protocol.ALL_INSTRUMENTS})
@@ -64,6 +70,7 @@ class MassCancelTest extends ThreeSiteFixture {
     @ValueSource(longs = {0, 1_000_000_000_000L})
     void postingIsCancelledHoweverLongItsSiteWasCutOff(long retentionNanos) {
         TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, retentionNanos, 256));
+        smallVenue.getSites().forEach(site -> site.rulesVersion = 3);
         TestSite cutOffSite = smallVenue.getSite(1);
         List<TestSite> otherSites = List.of(smallVenue.getSite(0), smallVenue.getSite(2));
         cutOffSite.offer(1, 90);
@@ -87,6 +94,7 @@ class MassCancelTest extends ThreeSiteFixture {
     @Test
     void targetNeverRunsAfterTheMassCancelIsEvicted() {
         TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        site.rulesVersion = 3;
         sendMassCancel(site, DEALER, Protocol.ALL_INSTRUMENTS);
         for (long requestId = 100; requestId < 400; requestId++) {
             site.buyLocally(requestId, 1);

@@ -1,0 +1,140 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A superset of the request ids that each account has had evicted from the {@link RequestTable}, as a few ranges. It only grows.
+ *
+ * <p>Each sequence of rising ids becomes one range, and a stray id a range of its own, so the ids between the sequences stay usable.
+ */
+final class EvictedIds {
+    private static final int MAX_RANGE_COUNT = 16;
+
+    /** A counter advances by about the number of shards between two requests for one shard. */
+    private static final long MAX_COUNTER_GAP = 4096;
+
+    private static final int LOW = 0;
+    private static final int HIGH = 1;
+
+    /** In the {@link #HIGH} column of {@link #singleRanges}, marks an account that has a row in {@link #rangeLists}. */
+    private static final long HAS_RANGE_LIST = -1;
+
+    private static final RowLayout LAYOUT = KeyedRows.createLayout();
+    private static final int RANGE_COUNT = LAYOUT.addInt();
+    private static final int BOUNDS = LAYOUT.addLongs(2 * MAX_RANGE_COUNT);
+
+    /** By account. Most accounts never need a second range. */
+    private final Table singleRanges;
+
+    private final KeyedRows rangeLists;
+    private final ShardClock clock;
+
+    /** The ascending, inclusive bounds of the list being changed. */
+    private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
+
+    EvictedIds(StateStore store, ShardClock clock) {
+        singleRanges = store.createTable("evictedIds.singleRanges", 2);
+        rangeLists = new KeyedRows(store, "evictedIds.rangeLists", LAYOUT);
+        this.clock = clock;
+    }
+
+    boolean containsId(int accountId, long requestId) {
+        long high = singleRanges.get(accountId, HIGH);
+        if (high != HAS_RANGE_LIST) {
+            return requestId <= high && requestId >= singleRanges.get(accountId, LOW);
+        }
+        int rangeCount = loadRanges(rangeLists.findRow(accountId, 0));
+        int range = findFirstRangeReaching(requestId, rangeCount);
+        return range < rangeCount && bounds[2 * range + LOW] <= requestId;
+    }
+
+    void addId(int accountId, long requestId) {
+        long high = singleRanges.get(accountId, HIGH);
+        long low = high == 0 ? requestId : singleRanges.get(accountId, LOW);
+        if (high == 0 || (high != HAS_RANGE_LIST && isOneSequence(high, requestId) && isOneSequence(requestId, low))) {
+            singleRanges.set(accountId, LOW, Math.min(low, requestId));
+            singleRanges.set(accountId, HIGH, Math.max(high, requestId));
+            return;
+        }
+        int row = rangeLists.findRow(accountId, 0);
+        if (row == NO_ROW) {
+            row = rangeLists.insertRow(accountId, 0);
+            bounds[LOW] = low;
+            bounds[HIGH] = high;
+            saveRanges(row, 1);
+            singleRanges.set(accountId, HIGH, HAS_RANGE_LIST);
+        }
+        insertIntoList(row, requestId);
+    }
+
+    /** Returns whether no process is expected to use the ids between {@code lowId} and {@code highId}, if there are any. */
+    private boolean isOneSequence(long lowId, long highId) {
+        return highId - lowId <= MAX_COUNTER_GAP || (highId <= getNowMicros() && lowId > getNowMicros() / 2);
+    }
+
+    private void insertIntoList(int row, long requestId) {
+        int rangeCount = loadRanges(row);
+        int range = findFirstRangeReaching(requestId, rangeCount);
+        if (range < rangeCount && bounds[2 * range + LOW] <= requestId) {
+            return;
+        }
+        System.arraycopy(bounds, 2 * range, bounds, 2 * (range + 1), 2 * (rangeCount - range));
+        bounds[2 * range + LOW] = requestId;
+        bounds[2 * range + HIGH] = requestId;
+        if (rangeCount == MAX_RANGE_COUNT) {
+            int gapStart = findNarrowestGap();
+            System.arraycopy(bounds, gapStart + 2, bounds, gapStart, bounds.length - gapStart - 2);
+        }
+        saveRanges(row, Math.min(rangeCount + 1, MAX_RANGE_COUNT));
+    }
+
+    /**
+     * Returns the index of the bound below the gap that is narrowest relative to its ids. The gap in which the client library's
+     * next ids lie is never chosen.
+     */
+    private int findNarrowestGap() {
+        int narrowestStart = HIGH;
+        double narrowestWidth = Double.MAX_VALUE;
+        for (int start = HIGH; start + 1 < bounds.length; start += 2) {
+            double width = (double) (bounds[start + 1] - bounds[start]) / bounds[start + 1];
+            boolean containsNow = bounds[start] <= getNowMicros() && getNowMicros() < bounds[start + 1];
+            if (width < narrowestWidth && !containsNow) {
+                narrowestStart = start;
+                narrowestWidth = width;
+            }
+        }
+        return narrowestStart;
+    }
+
+    private int findFirstRangeReaching(long requestId, int rangeCount) {
+        int range = 0;
+        while (range < rangeCount && bounds[2 * range + HIGH] < requestId) {
+            range++;
+        }
+        return range;
+    }
+
+    private int loadRanges(int row) {
+        Table table = rangeLists.getTable();
+        int rangeCount = table.getInt(row, RANGE_COUNT);
+        System.arraycopy(table.getPage(row), table.getOffset(row) + BOUNDS, bounds, 0, 2 * rangeCount);
+        return rangeCount;
+    }
+
+    private void saveRanges(int row, int rangeCount) {
+        Table table = rangeLists.getTable();
+        table.setInt(row, RANGE_COUNT, rangeCount);
+        System.arraycopy(bounds, 0, table.getWritablePage(row), table.getOffset(row) + BOUNDS, 2 * rangeCount);
+    }
+
+    private long getNowMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp());
+    }
+}

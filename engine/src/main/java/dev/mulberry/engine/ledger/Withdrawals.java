@@ -1,0 +1,166 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.engine.state.RowScan;
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.Protocol;
+
+/**
+ * Tells in constant time whether a mass cancel, a disable or the close has withdrawn a posting or a waiting order. Such a row
+ * stays in its book until a sweep reaches it, and must not fill meanwhile.
+ */
+public final class Withdrawals {
+    public static final int FIRST_RULES_VERSION = 4;
+
+    /** In place of an account id, stands for the close. */
+    public static final int ALL_ACCOUNTS = Integer.MAX_VALUE;
+
+    private static final int LIVE_ROWS_PER_RETAINED_SCOPE = 256;
+    private static final int MIN_RETAINED_SCOPES = 64;
+    private static final int EVICTION_CANDIDATES_PER_INSERT = 8;
+
+    private final CancelScopes scopes;
+    private final Postings postings;
+    private final Controls controls;
+    private final int localSite;
+    private final int retainedScopeCount;
+    private final RowScan evictionScan;
+
+    /** By posting, the timestamp of its POSTED event, or 0 if that precedes every scope. */
+    private final Table postedTimestamps;
+
+    /** The accounts that may have withdrawn rows. */
+    private final IntMap unsweptAccounts;
+
+    /** Orders below this timestamp have expired with a close. */
+    private final Scalar closeCutoff;
+
+    Withdrawals(StateStore store, CancelScopes scopes, Postings postings, Controls controls, EngineSettings settings) {
+        this.scopes = scopes;
+        this.postings = postings;
+        this.controls = controls;
+        localSite = settings.site();
+        retainedScopeCount = Math.max(MIN_RETAINED_SCOPES, settings.maxLiveRows() / LIVE_ROWS_PER_RETAINED_SCOPE);
+        evictionScan = new RowScan(store, "withdrawals.evictionScan", scopes);
+        postedTimestamps = store.createTable("withdrawals.postedTimestamps", 1);
+        unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
+        closeCutoff = store.createScalar("withdrawals.closeCutoff");
+    }
+
+    public CancelScopes getScopes() {
+        return scopes;
+    }
+
+    /** Returns whether any book may hold a withdrawn row, which its sums then include. */
+    public boolean isActive() {
+        return !unsweptAccounts.isEmpty();
+    }
+
+    public boolean coversPosting(int posting) {
+        return isActive()
+                && (findPostingScope(posting, /* onlyIfAcceptedHere= */ false) != NO_ROW
+                        || isCancelledByClose(posting));
+    }
+
+    /** Returns whether an order that began to wait at this site at {@code timestamp} is withdrawn. */
+    public boolean coversOrder(int accountId, int instrumentId, long timestamp) {
+        return isActive()
+                && (isExpiredByClose(timestamp) || findOrderScope(accountId, instrumentId, timestamp) != NO_ROW);
+    }
+
+    /** Returns a scope of the posting's account that covers it, or {@code NO_ROW}. */
+    public int findPostingScope(int posting, boolean onlyIfAcceptedHere) {
+        return findCoveringScope(
+                postings.getAccountId(posting),
+                postings.getInstrumentId(posting),
+                postings.getPostingSite(posting),
+                getPostedTimestamp(posting),
+                onlyIfAcceptedHere);
+    }
+
+    /** Returns a scope of the order's account that covers it, or {@code NO_ROW}. */
+    public int findOrderScope(int accountId, int instrumentId, long timestamp) {
+        return findCoveringScope(accountId, instrumentId, localSite, timestamp, /* onlyIfAcceptedHere= */ false);
+    }
+
+    public boolean isCancelledByClose(int posting) {
+        return scopes.coversEvent(
+                scopes.findScope(ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS),
+                postings.getPostingSite(posting),
+                getPostedTimestamp(posting),
+                /* onlyIfAcceptedHere= */ false);
+    }
+
+    public boolean isExpiredByClose(long orderTimestamp) {
+        return orderTimestamp < closeCutoff.get();
+    }
+
+    public void expireOrdersBefore(long timestamp) {
+        closeCutoff.set(timestamp);
+    }
+
+    public boolean isUnswept(int accountId) {
+        return unsweptAccounts.get(accountId) != 0;
+    }
+
+    public void setUnswept(int accountId, boolean unswept) {
+        unsweptAccounts.put(accountId, unswept ? 1 : 0);
+    }
+
+    public int findOrCreateScope(int accountId, int instrumentId) {
+        int scope = scopes.findScope(accountId, instrumentId);
+        if (scope != NO_ROW) {
+            return scope;
+        }
+        for (int count = 0;
+                count < EVICTION_CANDIDATES_PER_INSERT && scopes.getCount() >= retainedScopeCount;
+                count++) {
+            evictNextScope();
+        }
+        return scopes.insertScope(accountId, instrumentId);
+    }
+
+    /** A site can import another's mass cancel just before its own entries reach the new rules. */
+    void recordPosting(int posting, long timestamp) {
+        if (controls.getRulesVersion() >= FIRST_RULES_VERSION || scopes.getCount() > 0) {
+            postedTimestamps.set(posting, 0, timestamp);
+        }
+    }
+
+    private long getPostedTimestamp(int posting) {
+        return postedTimestamps.get(posting, 0);
+    }
+
+    private int findCoveringScope(
+            int accountId, int instrumentId, int site, long timestamp, boolean onlyIfAcceptedHere) {
+        if (!isUnswept(accountId)) {
+            return NO_ROW;
+        }
+        int scope = scopes.findScope(accountId, instrumentId);
+        if (scopes.coversEvent(scope, site, timestamp, onlyIfAcceptedHere)) {
+            return scope;
+        }
+        scope = scopes.findScope(accountId, Protocol.ALL_INSTRUMENTS);
+        return scopes.coversEvent(scope, site, timestamp, onlyIfAcceptedHere) ? scope : NO_ROW;
+    }
+
+    /** A scope that can cover nothing more only recognizes repeats. That matters most for a scope of all instruments. */
+    private void evictNextScope() {
+        if (!evictionScan.isActive()) {
+            evictionScan.restart();
+        }
+        int scope = evictionScan.takeNextRow();
+        if (scope != NO_ROW
+                && scopes.getInstrumentId(scope) != Protocol.ALL_INSTRUMENTS
+                && !isUnswept(scopes.getAccountId(scope))
+                && !scopes.awaitsAcknowledgement(scope)) {
+            scopes.deleteRow(scope);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.CancelScopes;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.state.Scalar;
+
+/**
+ * Logs the closes that the operator has ordered, once at each site. A close expires the site's waiting orders. One that cancels
+ * postings also acts as a mass cancel of all accounts. Closes are numbered, so a replacement site repeats none of its predecessor's.
+ */
+final class VenueCloses {
+    private final ShardState state;
+    private final Controls controls;
+    private final CancelScopes scopes;
+    private final EventLog log;
+    private final WithdrawalSweep sweep;
+
+    /** The last numbers in this site's log. */
+    private final Scalar loggedCloseCount;
+
+    private final Scalar loggedPostingCloseCount;
+
+    /** The highest number in any log. */
+    private final Scalar knownPostingCloseCount;
+
+    VenueCloses(ShardState state, EventLog log, WithdrawalSweep sweep) {
+        this.state = state;
+        controls = state.controls();
+        scopes = state.withdrawals().getScopes();
+        this.log = log;
+        this.sweep = sweep;
+        loggedCloseCount = state.store().createScalar("venueCloses.loggedCloseCount");
+        loggedPostingCloseCount = state.store().createScalar("venueCloses.loggedPostingCloseCount");
+        knownPostingCloseCount = state.store().createScalar("venueCloses.knownPostingCloseCount");
+    }
+
+    boolean hasDueEvent() {
+        return controls.getCloseCount() > loggedCloseCount.get()
+                || controls.getPostingCloseCount() > loggedPostingCloseCount.get();
+    }
+
+    /** Must precede any fill once the shard can append events. */
+    void logDueEvents() {
+        if (controls.getCloseCount() > loggedCloseCount.get()) {
+            loggedCloseCount.set(controls.getCloseCount());
+            log.append(log.beginEvent(EventType.VENUE_CLOSED).set(EventField.EPOCH, controls.getCloseCount()));
+            state.withdrawals().expireOrdersBefore(state.clock().getLastTimestamp());
+            sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
+        }
+        long closeNumber = controls.getPostingCloseCount();
+        if (closeNumber > loggedPostingCloseCount.get()) {
+            log.append(log.beginEvent(EventType.POSTINGS_WITHDRAWN).set(EventField.EPOCH, closeNumber));
+            withdrawPostings(state.getLocalSite(), closeNumber);
+        }
+    }
+
+    void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.POSTED) {
+            if (scopes.mayCoverTimestamp(event.getTimestamp())
+                    && scopes.coverLastEvent(scopes.findScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS), origin)) {
+                sweep.startSweep(event.getAccountId());
+            }
+        } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
+            withdrawPostings(origin, event.get(EventField.EPOCH));
+        } else if (event.getType() == EventType.VENUE_CLOSED && origin == state.getLocalSite()) {
+            loggedCloseCount.set(event.get(EventField.EPOCH));
+        }
+    }
+
+    private void withdrawPostings(int origin, long closeNumber) {
+        int scope = state.withdrawals().findOrCreateScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS);
+        if (closeNumber > knownPostingCloseCount.get()) {
+            knownPostingCloseCount.set(closeNumber);
+            scopes.addMassCancel(scope, origin, closeNumber);
+        } else {
+            scopes.addCopy(scope, origin, closeNumber);
+        }
+        if (origin == state.getLocalSite()) {
+            loggedPostingCloseCount.set(closeNumber);
+        }
+        sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
+    }
+}

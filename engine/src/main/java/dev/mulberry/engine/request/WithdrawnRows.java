@@ -1,0 +1,142 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Ends withdrawn postings and orders. A posting is cancelled by its home and by the site that accepted the mass cancel. Any other
+ * site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel arrives in time.
+ */
+final class WithdrawnRows {
+    private static final long REMOTE_CANCEL_TIMEOUT_NANOS = 5000 * ShardClock.NANOS_PER_MILLI;
+
+    /** Timeouts fall on a common grid, so that they share entries. */
+    private static final long TIMEOUT_GRID_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int POSTING = LAYOUT.addLong();
+    private static final int POSTING_REQUEST_ID = LAYOUT.addLong();
+    private static final int MASS_CANCEL_ID = LAYOUT.addLong();
+    private static final int DEADLINE_NANOS = LAYOUT.addLong();
+
+    private final ShardState state;
+    private final Withdrawals withdrawals;
+    private final Postings postings;
+    private final WaitingOrders orders;
+    private final EventLog log;
+    private final Cancels cancels;
+
+    /** The postings that another site is expected to cancel, by deadline. */
+    private final RowQueue stoppedPostings;
+
+    private final Request cancel = new Request();
+    private final Order order = new Order();
+
+    WithdrawnRows(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+        this.state = state;
+        withdrawals = state.withdrawals();
+        postings = state.postings();
+        this.orders = orders;
+        this.log = log;
+        this.cancels = cancels;
+        stoppedPostings = new RowQueue(state.store(), "withdrawnRows.stoppedPostings", LAYOUT.getWidth());
+    }
+
+    /** Cancels or stops {@code posting}, which may be {@code NO_ROW}, if it is withdrawn. */
+    void reviewPosting(int posting) {
+        if (posting == NO_ROW
+                || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
+                || !withdrawals.coversPosting(posting)) {
+            return;
+        }
+        rematchOrders(postings.getBook(posting));
+        state.escrow().applyTransitions(posting);
+        int scope = withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ false);
+        long massCancelId =
+                scope == NO_ROW ? 0 : withdrawals.getScopes().getCutoffId(scope, postings.getPostingSite(posting));
+        if (postings.getHome(posting) == state.getLocalSite()
+                || withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ true) != NO_ROW) {
+            cancelPosting(posting, massCancelId);
+        } else if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
+            state.escrow().withdrawPosting(posting);
+            int row = stoppedPostings.append(posting);
+            stoppedPostings.set(row, POSTING_REQUEST_ID, postings.getRequestId(posting));
+            stoppedPostings.set(row, MASS_CANCEL_ID, massCancelId);
+            stoppedPostings.set(
+                    row,
+                    DEADLINE_NANOS,
+                    state.clock().computeNextTick(TIMEOUT_GRID_NANOS) + REMOTE_CANCEL_TIMEOUT_NANOS);
+        }
+    }
+
+    /** Ends the order in {@code row}, which may be {@code NO_ROW}, if it is withdrawn. */
+    void reviewOrder(int row) {
+        if (row == NO_ROW) {
+            return;
+        }
+        orders.loadOrder(row, order);
+        int scope = withdrawals.findOrderScope(order.getAccountId(), order.getInstrumentId(), orders.getTimestamp(row));
+        if (scope != NO_ROW) {
+            long massCancelId = withdrawals.getScopes().getCutoffId(scope, state.getLocalSite());
+            cancels.cancelOrder(
+                    cancel.reset(order.getAccountId(), massCancelId, order.getInstrumentId(), order.getRequestId()));
+            rematchOrders(order.getBook());
+        } else if (withdrawals.isExpiredByClose(orders.getTimestamp(row))) {
+            orders.removeOrder(row);
+            log.append(order.beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, Reason.HALTED.value()));
+            rematchOrders(order.getBook());
+        }
+    }
+
+    long getNextTimeoutNanos() {
+        return stoppedPostings.isEmpty()
+                ? Long.MAX_VALUE
+                : stoppedPostings.get(stoppedPostings.getHead(), DEADLINE_NANOS);
+    }
+
+    /** Handles the oldest timeout, and returns false if none has passed. */
+    boolean cancelOverduePosting() {
+        if (getNextTimeoutNanos() > state.clock().getShardTimeNanos()) {
+            return false;
+        }
+        long postingRequestId = stoppedPostings.get(stoppedPostings.getHead(), POSTING_REQUEST_ID);
+        long massCancelId = stoppedPostings.get(stoppedPostings.getHead(), MASS_CANCEL_ID);
+        int posting = stoppedPostings.getInt(stoppedPostings.getHead(), POSTING);
+        stoppedPostings.removeHead();
+        if (postings.isLive(posting)
+                && postings.getRequestId(posting) == postingRequestId
+                && postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)
+                && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+            cancelPosting(posting, massCancelId);
+        }
+        return true;
+    }
+
+    /** A search may have stopped at withdrawn rows, short of rows that can trade. */
+    private void rematchOrders(int book) {
+        if (state.books().hasWaitingOrders(book)) {
+            state.books().markReplenished(book);
+        }
+    }
+
+    private void cancelPosting(int posting, long massCancelId) {
+        cancel.reset(
+                postings.getAccountId(posting),
+                massCancelId,
+                postings.getInstrumentId(posting),
+                postings.getRequestId(posting));
+        cancels.cancelPosting(cancel, posting);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.mulberry.node.gateway;
+
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.RequestIdOrder;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the requests that a connection's mass cancels overtake. A shard's mass cancel covers only what has reached it, so each
+ * earlier request that was held, refused or sent late has to be withdrawn by name.
+ */
+final class SessionMassCancels {
+    static final long NOT_COVERED = 0;
+
+    private static final int MAX_SCOPE_COUNT = 1024;
+    private static final int MAX_REFUSAL_COUNT = 256;
+
+    /** The client library's default request timeout. */
+    private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Receives the name of a request. */
+    @FunctionalInterface
+    interface RequestConsumer {
+        void accept(long requestId, int instrumentId);
+    }
+
+    private final LinkedHashMap<Integer, Long> massCancelIdsByInstrument = new LinkedHashMap<>();
+    private long highestMassCancelId;
+    private long reconnectionEndNanos = Long.MIN_VALUE;
+
+    /** A ring of the latest refused requests, allocated at the first refusal. A request id of 0 marks a free slot. */
+    private long[] refusedRequestIds = new long[0];
+
+    private int[] refusedInstrumentIds = new int[0];
+    private int nextRefusalIndex;
+
+    /** Notes that the connection continues the report stream of an earlier one. */
+    void recordReconnection(long nowNanos) {
+        reconnectionEndNanos = nowNanos + RECONNECTION_NANOS;
+    }
+
+    boolean isAfterReconnection(long nowNanos) {
+        return nowNanos < reconnectionEndNanos;
+    }
+
+    void recordRefusal(long requestId, int instrumentId) {
+        if (refusedRequestIds.length == 0) {
+            refusedRequestIds = new long[MAX_REFUSAL_COUNT];
+            refusedInstrumentIds = new int[MAX_REFUSAL_COUNT];
+        }
+        refusedRequestIds[nextRefusalIndex] = requestId;
+        refusedInstrumentIds[nextRefusalIndex] = instrumentId;
+        nextRefusalIndex = (nextRefusalIndex + 1) % MAX_REFUSAL_COUNT;
+    }
+
+    /** Records a mass cancel, and passes to {@code consumer} the refused requests that it covers, which the client may retry. */
+    void recordMassCancel(long massCancelId, int instrumentId, RequestConsumer consumer) {
+        highestMassCancelId = Math.max(highestMassCancelId, massCancelId);
+        if (!RequestIdOrder.isEarlier(
+                massCancelId, massCancelIdsByInstrument.getOrDefault(instrumentId, NOT_COVERED))) {
+            massCancelIdsByInstrument.putLast(instrumentId, massCancelId);
+        }
+        if (massCancelIdsByInstrument.size() > MAX_SCOPE_COUNT) {
+            massCancelIdsByInstrument.pollFirstEntry();
+        }
+        for (int index = 0; index < refusedRequestIds.length; index++) {
+            long requestId = refusedRequestIds[index];
+            if (requestId > 0
+                    && requestId < massCancelId
+                    && (instrumentId == Protocol.ALL_INSTRUMENTS || instrumentId == refusedInstrumentIds[index])) {
+                refusedRequestIds[index] = 0;
+                consumer.accept(requestId, refusedInstrumentIds[index]);
+            }
+        }
+    }
+
+    /** Returns the id of a mass cancel that the session created after the request, or {@link #NOT_COVERED}. */
+    long findCoveringId(long requestId, int instrumentId) {
+        if (requestId >= highestMassCancelId) {
+            return NOT_COVERED;
+        }
+        return Math.max(findLaterId(requestId, instrumentId), findLaterId(requestId, Protocol.ALL_INSTRUMENTS));
+    }
+
+    private long findLaterId(long requestId, int instrumentId) {
+        long massCancelId = massCancelIdsByInstrument.getOrDefault(instrumentId, NOT_COVERED);
+        return RequestIdOrder.isEarlier(requestId, massCancelId) ? massCancelId : NOT_COVERED;
+    }
+}

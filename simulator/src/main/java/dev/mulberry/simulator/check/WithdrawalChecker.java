@@ -1,0 +1,150 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Checks that a site fills nothing after it has applied a mass cancel, close, halt or disable that covers it, and that a mass cancel
+ * spares what follows it. It uses the true order of all commits, which no site knows.
+ */
+final class WithdrawalChecker {
+    /** In place of an account, marks a close that cancels all postings. */
+    private static final int ALL_ACCOUNTS = -1;
+
+    /** The repeat of a mass cancel runs again once its scope has had this many others. */
+    private static final int REMEMBERED_MASS_CANCEL_COUNT = 8;
+
+    private record MassCancel(int shard, int accountId, int instrumentId, long requestId) {
+        boolean hasScope(int otherAccountId, int otherInstrumentId) {
+            return accountId == otherAccountId
+                    && (instrumentId == Protocol.ALL_INSTRUMENTS || instrumentId == otherInstrumentId);
+        }
+    }
+
+    /** One shard at one site. */
+    private static final class View {
+        /** The sequence number at which the site first applied each mass cancel. */
+        final Map<MassCancel, Long> sequencesByMassCancel = new LinkedHashMap<>();
+
+        long closeSequence;
+    }
+
+    private record Start(View view, long sequence) {}
+
+    private final Map<ViewKey, View> views = new HashMap<>();
+    private final Map<RequestKey, Start> starts = new HashMap<>();
+    private final Map<MassCancel, Long> firstSequencesByMassCancel = new HashMap<>();
+    private final RequestChecker requests;
+    private long sequence;
+
+    WithdrawalChecker(RequestChecker requests) {
+        this.requests = requests;
+    }
+
+    /** Sees each event of any origin at every replica that applies it. */
+    void recordApplication(ViewKey viewKey, int shard, Event event) {
+        if (event.getType() == EventType.MASS_CANCELLED) {
+            addMassCancel(
+                    viewKey,
+                    new MassCancel(shard, event.getAccountId(), event.getInstrumentId(), event.getRequestId()));
+        } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
+            addMassCancel(
+                    viewKey,
+                    new MassCancel(shard, ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS, event.get(EventField.EPOCH)));
+        }
+    }
+
+    /** Sees each event once, while {@code engine} of its origin logs it. */
+    void checkCommit(ViewKey viewKey, CommittedEvent committed, ShardEngine engine) {
+        View view = getView(viewKey);
+        Event event = committed.event();
+        RequestKey key = new RequestKey(event.getAccountId(), event.getRequestId());
+        if (RequestChecker.isStart(event)) {
+            starts.put(key, new Start(view, ++sequence));
+            checkNotCovered(view, key, key.accountId(), committed);
+        }
+        switch (event.getType()) {
+            case FILL -> checkFill(view, key, committed, engine);
+            case CANCEL_PENDING, CANCELLED, ORDER_CANCELLED -> checkTargetPrecedes(committed);
+            case VENUE_CLOSED -> view.closeSequence = ++sequence;
+            default -> {}
+        }
+    }
+
+    private void checkFill(View view, RequestKey order, CommittedEvent fill, ShardEngine engine) {
+        Event event = fill.event();
+        RequestKey posting = new RequestKey(event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID));
+        checkNotCovered(view, order, order.accountId(), fill);
+        checkNotCovered(view, posting, posting.accountId(), fill);
+        checkNotCovered(view, posting, ALL_ACCOUNTS, fill);
+        require(getStart(order).sequence() > view.closeSequence, "order filled after the close: %s", fill);
+        require(!engine.isHalted(event.getInstrumentId()), "fill during a halt: %s", fill);
+        require(
+                Arrays.stream(engine.getDisabledAccountIds())
+                        .noneMatch(accountId -> accountId == order.accountId() || accountId == posting.accountId()),
+                "fill of a disabled account: %s",
+                fill);
+    }
+
+    /** A mass cancel covers what any site had accepted by then, and what its own session had sent. */
+    private void checkNotCovered(View view, RequestKey target, int scopeAccountId, CommittedEvent committed) {
+        for (MassCancel massCancel : view.sequencesByMassCancel.keySet()) {
+            if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
+                boolean wasLive = getStart(target).sequence() < firstSequencesByMassCancel.getOrDefault(massCancel, 0L);
+                boolean wasInFlight =
+                        scopeAccountId != ALL_ACCOUNTS && requests.precedesInSession(target, massCancel.requestId());
+                require(!wasLive && !wasInFlight, "%s follows %s, which covers %s", committed, massCancel, target);
+            }
+        }
+    }
+
+    private void checkTargetPrecedes(CommittedEvent committed) {
+        Event event = committed.event();
+        Start start = starts.get(new RequestKey(event.getAccountId(), event.getTargetRequestId()));
+        if (start == null) {
+            return;
+        }
+        start.view()
+                .sequencesByMassCancel
+                .forEach((massCancel, appliedSequence) -> require(
+                        massCancel.requestId() != event.getRequestId()
+                                || !massCancel.hasScope(event.getAccountId(), event.getInstrumentId())
+                                || appliedSequence > start.sequence()
+                                || mayBeForgotten(massCancel),
+                        "%s ends a request that its site accepted after that mass cancel",
+                        committed));
+    }
+
+    private boolean mayBeForgotten(MassCancel massCancel) {
+        return firstSequencesByMassCancel.keySet().stream()
+                        .filter(other -> other.shard() == massCancel.shard()
+                                && other.accountId() == massCancel.accountId()
+                                && other.instrumentId() == massCancel.instrumentId())
+                        .count()
+                > REMEMBERED_MASS_CANCEL_COUNT;
+    }
+
+    private void addMassCancel(ViewKey viewKey, MassCancel massCancel) {
+        firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
+        getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
+    }
+
+    private Start getStart(RequestKey key) {
+        return Objects.requireNonNull(starts.get(key), "request has no first event");
+    }
+
+    private View getView(ViewKey viewKey) {
+        return views.computeIfAbsent(viewKey, _ -> new View());
+    }
+}
