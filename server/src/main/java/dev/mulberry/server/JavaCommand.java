@@ -1,5 +1,6 @@
 package dev.mulberry.server;
 
+import dev.mulberry.server.warmup.FilteringLogProvider;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ public final class JavaCommand {
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Dslf4j.provider=" + FilteringLogProvider.class.getName(),
+                "-Dslf4j.internal.verbosity=WARN",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
