@@ -5,12 +5,12 @@ import static dev.mulberry.server.deployment.Finding.formatMillis;
 import static dev.mulberry.server.deployment.Finding.warnUnless;
 
 import dev.mulberry.clock.TimeSource;
-import dev.mulberry.server.SystemTimeSource;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.network.ClientListener;
 import dev.mulberry.server.ntp.NtpClient;
+import dev.mulberry.server.os.SystemTimeSource;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;

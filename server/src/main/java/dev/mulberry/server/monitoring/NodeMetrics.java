@@ -8,7 +8,7 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
-import dev.mulberry.server.NodeServer;
+import dev.mulberry.server.node.NodeServer;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;

@@ -3,7 +3,7 @@ package dev.mulberry.server.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.server.SystemTimeSource;
+import dev.mulberry.server.os.SystemTimeSource;
 import dev.mulberry.transport.Sockets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.mulberry.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.server.SystemTimeSource;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.os.SystemTimeSource;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

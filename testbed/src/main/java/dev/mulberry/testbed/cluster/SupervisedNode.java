@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.server.ServerProcess;
-import dev.mulberry.server.SystemTimeSource;
+import dev.mulberry.server.os.SystemTimeSource;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,7 +1,6 @@
-package dev.mulberry.server;
+package dev.mulberry.server.os;
 
 import dev.mulberry.clock.TimeSource;
-import dev.mulberry.server.os.RawClock;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 

@@ -1,4 +1,4 @@
-package dev.mulberry.server;
+package dev.mulberry.server.node;
 
 import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.node.Node;
