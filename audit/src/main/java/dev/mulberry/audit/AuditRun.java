@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -43,6 +44,7 @@ final class AuditRun implements AutoCloseable {
     private final AtomicInteger readShardCount = new AtomicInteger();
     private @Nullable FixRecorder fix;
     private @Nullable ExportRecorder export;
+    private Map<Integer, List<ExportRecord.Row>> followedRowsByShard = Map.of();
     private Instant loadEnd = Instant.EPOCH;
 
     AuditRun(ClusterConfiguration cluster, long seed, @Nullable RetentionRecorder retention) throws IOException {
@@ -99,6 +101,9 @@ final class AuditRun implements AutoCloseable {
         if (exported != null) {
             findings.checkExportFiles(exported);
         }
+        if (export != null) {
+            followedRowsByShard = export.finishFollowing(liveSites.getLast());
+        }
         LOG.info("Reading the history of sites {}, and checking the record", liveSites);
         try (ExecutorService executor = Executors.newFixedThreadPool(CHECK_THREAD_COUNT)) {
             List<Callable<Integer>> checks = IntStream.range(0, recorder.getShardCount())
@@ -144,6 +149,7 @@ final class AuditRun implements AutoCloseable {
             fix.listDropCopyLogs().forEach(session -> findings.checkDropCopy(session, shard, shardRecord.history()));
         }
         if (exported != null) {
+            findings.checkFollowedRows(followedRowsByShard.getOrDefault(shard, List.of()), shardRecord.history());
             findings.checkExportedRows(exported.rowsByShard().getOrDefault(shard, List.of()), shardRecord.history());
         }
     }

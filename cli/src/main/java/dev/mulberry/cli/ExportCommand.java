@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.cli.export.FollowedFile;
 import dev.mulberry.cli.export.HistoryExporter;
 import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
@@ -7,6 +8,7 @@ import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.node.control.AccountRow;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -57,35 +60,63 @@ final class ExportCommand extends SessionCommand {
             description = "Export exactly the range of another export, to compare two sites.")
     private @Nullable Path referenceExport;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable FollowOptions follow;
+
     @Override
     int runSession(Session session) throws IOException, InterruptedException {
+        if (follow != null) {
+            followHistory(session, follow);
+            return ExitCode.OK;
+        }
         if (referenceExport != null && (previousExport != null || throughTime != null)) {
             throw new IllegalArgumentException("--same-range-as cannot be combined with --after or --through");
         }
         List<ShardRange> ranges = selectRanges(session);
         requireFirstEvents(session, ranges);
         // The names are read after the ranges, so that they include everything that the events mention.
-        List<String> symbols = session.listInstruments().join().stream()
-                .map(Instrument::symbol)
-                .toList();
-        List<String> accountNames = session.getLogon().role() == AccountRole.OPERATOR
-                ? AccountsCommand.listAccounts(session).stream()
-                        .map(account -> account.name())
-                        .toList()
-                : List.of();
-        long eventCount = new HistoryExporter(session::getHistory, new RowFormatter(symbols, accountNames))
-                .exportHistory(ranges, outputFile);
+        long eventCount =
+                new HistoryExporter(session::getHistory, createFormatter(session)).exportHistory(ranges, outputFile);
         Table result = new Table("file", "events", "bytes");
         result.addRow(outputFile.toString(), eventCount, Files.size(outputFile));
         printTable(result);
         return ExitCode.OK;
     }
 
+    static RowFormatter createFormatter(Session session) {
+        List<String> symbols = session.listInstruments().join().stream()
+                .map(Instrument::symbol)
+                .toList();
+        List<String> accountNames = session.getLogon().role() == AccountRole.OPERATOR
+                ? AccountsCommand.listAccounts(session).stream()
+                        .map(AccountRow::name)
+                        .toList()
+                : List.of();
+        return new RowFormatter(symbols, accountNames);
+    }
+
+    private void followHistory(Session session, FollowOptions options) throws IOException, InterruptedException {
+        if (referenceExport != null || throughTime != null || partial) {
+            throw new IllegalArgumentException(
+                    "--follow cannot be combined with --through, --partial or --same-range-as");
+        }
+        options.followHistory(
+                session,
+                outputFile,
+                options.findStart(
+                        session, FollowedFile.hasCheckpoint(outputFile) ? List.of() : readPreviousRanges(session)),
+                this::printNote);
+    }
+
+    private List<ShardRange> readPreviousRanges(Session session) throws IOException {
+        return previousExport == null ? List.of() : readVerifiedRanges(session, previousExport);
+    }
+
     private List<ShardRange> selectRanges(Session session) throws IOException, InterruptedException {
         if (referenceExport != null) {
             return readVerifiedRanges(session, referenceExport);
         }
-        List<ShardRange> previous = previousExport == null ? List.of() : readVerifiedRanges(session, previousExport);
+        List<ShardRange> previous = readPreviousRanges(session);
         List<HistoryDigest> ends = selectEnds(session);
         List<ShardRange> ranges = new ArrayList<>();
         for (HistoryDigest end : ends) {

@@ -230,6 +230,29 @@ class VenueSessionTest {
     }
 
     @Test
+    void aFollowedFileHoldsEachBusinessEventOnceAcrossARestart() throws Exception {
+        Path file = directory.resolve("followed.jsonl");
+        for (String symbol : List.of("FOLLOWED1", "FOLLOWED2")) {
+            Thread follower = Thread.startVirtualThread(() -> runCommand("history export " + file + " --follow"));
+            runSuccessfully("history export " + directory.resolve(symbol + ".csv") + " --through " + Instant.now());
+            runSuccessfully("instruments load " + writeFile("followed.csv", "symbol\n" + symbol));
+            runSuccessfully("post " + symbol + " --side sell --price 1 --quantity 1" + asDealer);
+            while (follower.isAlive()
+                    && !(Files.exists(file) && Files.readString(file).contains(symbol))) {
+                Thread.sleep(50);
+            }
+            follower.interrupt();
+            follower.join();
+        }
+
+        assertThat(file)
+                .content()
+                .containsOnlyOnce("FOLLOWED1")
+                .containsOnlyOnce("FOLLOWED2")
+                .doesNotContain("FRONTIER_MARKER");
+    }
+
+    @Test
     void anExportSucceedsWhenSomeShardsHaveNoEvents() {
         assertThat(runSuccessfully("history export " + directory.resolve("sparse.csv")))
                 .contains("sparse.csv");

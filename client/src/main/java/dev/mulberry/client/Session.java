@@ -1,5 +1,8 @@
 package dev.mulberry.client;
 
+import dev.mulberry.client.history.EventFilter;
+import dev.mulberry.client.history.EventSubscription;
+import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.HistoryDigest;
@@ -29,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One account's connection to one site. It reconnects, retries and resumes by itself, so the failure of a node costs time
@@ -187,6 +191,18 @@ public final class Session implements AutoCloseable {
     /** Reads the digest of a shard's stable history through {@code throughTimestamp}, or through its frontier if 0. */
     public CompletableFuture<HistoryDigest> getDigest(int shard, long throughTimestamp) {
         return sendQuery(Queries.readDigest(shard, throughTimestamp));
+    }
+
+    /** Follows the stable history of all shards after {@code start}. An operator receives every account's events. */
+    public EventSubscription subscribeToEvents(EventToken start, EventFilter filter) {
+        return SessionHistorySource.openSubscription(driver, getLogon(), start, filter);
+    }
+
+    /** Reads the token with which a subscription skips everything that is stable now. */
+    public CompletableFuture<EventToken> getCurrentEventToken() {
+        return EventToken.fromDigests(IntStream.range(0, getLogon().shardCount())
+                .mapToObj(shard -> getDigest(shard, 0))
+                .toList());
     }
 
     /** Reads the node id of each shard's leader at this site. Connecting to that node saves one network hop. */

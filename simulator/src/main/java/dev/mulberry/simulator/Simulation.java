@@ -141,6 +141,10 @@ public final class Simulation {
         return referenceData.getInstruments();
     }
 
+    public Account getAccount(String name) {
+        return Objects.requireNonNull(referenceData.findAccount(name), name);
+    }
+
     public List<SimulatedClient> getClients() {
         return List.copyOf(clients);
     }

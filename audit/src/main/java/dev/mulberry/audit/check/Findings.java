@@ -64,7 +64,11 @@ public final class Findings {
     }
 
     public void checkExportedRows(List<ExportRecord.Row> rows, List<HistoryEvent> history) {
-        new OperatorCheck(this).checkExportedRows(rows, history);
+        new OperatorCheck(this).checkExportedRows(Rule.EXPORT_MATCHES_HISTORY, rows, history);
+    }
+
+    public void checkFollowedRows(List<ExportRecord.Row> rows, List<HistoryEvent> history) {
+        new OperatorCheck(this).checkExportedRows(Rule.SUBSCRIPTION_MATCHES_HISTORY, rows, history);
     }
 
     public void checkExportFiles(ExportRecord export) {

@@ -15,7 +15,7 @@ final class OperatorCheck {
     }
 
     /** The export starts before the {@code history} of the run. It is read earlier, so it may lack the last parking. */
-    void checkExportedRows(List<Row> rows, List<HistoryEvent> history) {
+    void checkExportedRows(Rule rule, List<Row> rows, List<HistoryEvent> history) {
         int offset = history.isEmpty() ? 0 : Math.max(0, rows.indexOf(Row.of(history.getFirst())));
         int tradingEventCount = history.size()
                 - (int) history.reversed().stream()
@@ -25,8 +25,7 @@ final class OperatorCheck {
         for (int index = 0; index < eventCount; index++) {
             Row expected = Row.of(history.get(index));
             Row actual = offset + index < rows.size() ? rows.get(offset + index) : null;
-            findings.verifyRule(
-                    Rule.EXPORT_MATCHES_HISTORY, expected.equals(actual), () -> actual + ", expected " + expected);
+            findings.verifyRule(rule, expected.equals(actual), () -> actual + ", expected " + expected);
         }
     }
 

@@ -103,6 +103,8 @@ public enum Rule {
     EXPORT_MATCHES_HISTORY("export"),
     /** An export with {@code --through} that succeeds holds every event up to that time, and no later one. */
     EXPORT_IS_COMPLETE("export"),
+    /** The file of {@code --follow}, killed and continued at one site after another, holds the final history, row by row. */
+    SUBSCRIPTION_MATCHES_HISTORY("export"),
     /** Another site writes the same bytes for the same ranges. */
     EXPORTS_ARE_IDENTICAL("export"),
     /** After the faults, the series can be continued and repeated, and {@code mulberry audit} accepts it. */

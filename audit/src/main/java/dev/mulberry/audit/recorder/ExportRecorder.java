@@ -36,12 +36,14 @@ public final class ExportRecorder {
     private final Path directory;
     private final List<Path> files = new ArrayList<>();
     private final Map<Path, Long> throughTimestampsByFile = new HashMap<>();
+    private final FollowRecorder follower;
     private final FutureTask<?> exportTask;
 
     /** Starts to export every few seconds, for {@code duration}. */
     public ExportRecorder(ClusterConfiguration cluster, Path directory, Duration duration) {
         this.cluster = cluster;
         this.directory = directory;
+        follower = new FollowRecorder(cluster, directory, duration);
         exportTask = new FutureTask<>(() -> {
             exportDuringFaults(duration);
             return files;
@@ -88,6 +90,14 @@ public final class ExportRecorder {
                 Stream.concat(Stream.of("audit"), files.stream().map(Path::toString))
                         .toList()));
         return new ExportRecord(rowsByShard, commands, mismatchedFiles, boundaries);
+    }
+
+    /** Returns, by shard, the rows that {@code --follow} wrote. */
+    public Map<Integer, List<Row>> finishFollowing(int site)
+            throws IOException, InterruptedException, ExecutionException {
+        Map<Integer, List<Row>> rowsByShard = new HashMap<>();
+        readRows(follower.finishFile(site), rowsByShard);
+        return rowsByShard;
     }
 
     /** Adds an export of what is stable at {@code site} to the series, if it succeeds. */

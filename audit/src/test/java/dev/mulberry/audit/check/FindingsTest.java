@@ -40,6 +40,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -316,6 +317,9 @@ class FindingsTest {
                     fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
                 };
             case EXPORT_MATCHES_HISTORY -> () -> builder.exportCorruption = rows -> rows.subList(0, rows.size() - 1);
+            case SUBSCRIPTION_MATCHES_HISTORY ->
+                () -> builder.followCorruption = rows ->
+                        Stream.concat(Stream.of(rows.getFirst()), rows.stream()).toList();
             case EXPORT_IS_COMPLETE ->
                 () -> builder.export = new ExportRecord(
                         Map.of(0, List.of(new ExportRecord.Row("a0-0-1", 5, "FILL", 1, 1, 1, 1))),

@@ -60,6 +60,7 @@ final class RecordBuilder {
     long postedPrice = PRICE;
     Reason dealerReason = Reason.NONE;
     UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
+    UnaryOperator<List<Row>> followCorruption = UnaryOperator.identity();
     ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of(), List.of());
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
@@ -73,6 +74,8 @@ final class RecordBuilder {
         findings.checkArchiveReads(archiveReads);
         findings.checkExportedRows(
                 exportCorruption.apply(history.stream().map(Row::of).toList()), history);
+        findings.checkFollowedRows(
+                followCorruption.apply(history.stream().map(Row::of).toList()), history);
         findings.checkExportFiles(export);
         findings.checkPlacementStep(placementStep);
         return findings.getViolatedRules();

@@ -26,6 +26,15 @@ public record RowFormatter(List<String> symbols, List<String> accountNames) {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final JsonFactory JSON = new JsonFactory();
 
+    /** An event names an instrument or account that is newer than this formatter's lists. */
+    public static final class UnknownIdException extends IllegalStateException {
+        private static final long serialVersionUID = 1L;
+
+        UnknownIdException(String column, long id) {
+            super("this node does not know " + column + " " + id + " yet; try again");
+        }
+    }
+
     /** Formats times with a fixed width, which makes the order of the texts that of the times. Confined to one thread. */
     static final class TimeFormatter {
         private long second = Long.MIN_VALUE;
@@ -95,8 +104,8 @@ public record RowFormatter(List<String> symbols, List<String> accountNames) {
 
     private static void addNamedId(
             BiConsumer<String, Object> row, String column, String idColumn, long id, List<String> names) {
-        if (id >= names.size() && !names.isEmpty()) {
-            throw new IllegalStateException("this node does not know " + column + " " + id + " yet; try again");
+        if (id >= names.size() && (!names.isEmpty() || column.equals("instrument"))) {
+            throw new UnknownIdException(column, id);
         }
         if (id >= 0 && !names.isEmpty()) {
             row.accept(column, names.get((int) id));

@@ -19,4 +19,8 @@ public record Cursor(long a, long b, long c) {
     public boolean covers(Cursor other) {
         return a >= other.a && b >= other.b && c >= other.c;
     }
+
+    public Cursor withPosition(int site, long position) {
+        return new Cursor(site == 0 ? position : a, site == 1 ? position : b, site == 2 ? position : c);
+    }
 }

@@ -1,0 +1,92 @@
+package dev.mulberry.cli.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.client.history.EventToken;
+import dev.mulberry.client.history.HistoryBatch;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.HistoryPage;
+import dev.mulberry.protocol.LogPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(strings = {"csv", "jsonl"})
+class FollowedFileTest {
+    private static final RowFormatter FORMATTER = new RowFormatter(List.of("BOND"), List.of());
+    private static final EventToken BEGINNING = EventToken.ofBeginning(2);
+
+    private final Path file;
+
+    FollowedFileTest(String extension, @TempDir Path directory) {
+        file = directory.resolve("events." + extension);
+    }
+
+    @Test
+    void continuesAfterTheLastCompleteRowWhereverTheFileWasCut() throws IOException {
+        HistoryBatch batch = createBatch(1, 3);
+        int headerLength;
+        try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+            headerLength = (int) Files.size(file);
+            Files.copy(getCheckpointFile(), file.resolveSibling("saved"));
+            followed.appendBatch(batch, FORMATTER);
+        }
+        byte[] expected = Files.readAllBytes(file);
+
+        for (int length = expected.length; length >= headerLength; length -= 41) {
+            Files.write(file, Arrays.copyOf(expected, length));
+            Files.copy(file.resolveSibling("saved"), getCheckpointFile(), StandardCopyOption.REPLACE_EXISTING);
+            try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+                long keptCount = LogPosition.getIndex(
+                        followed.getToken().cursors().get(1).b());
+                assertThat(keptCount).isEqualTo(3L * (length - headerLength) / (expected.length - headerLength));
+                followed.appendBatch(createBatch(keptCount + 1, 3), FORMATTER);
+            }
+            assertThat(file).hasBinaryContent(expected);
+        }
+    }
+
+    @Test
+    void refusesAnotherSelectionAndAFileWithoutACheckpoint() throws IOException {
+        try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+            followed.appendBatch(createBatch(1, 1), FORMATTER);
+        }
+        String expected = Files.readString(file);
+
+        assertThatThrownBy(() -> FollowedFile.open(file, "business", BEGINNING))
+                .hasMessageContaining("another --account");
+        Files.delete(getCheckpointFile());
+        assertThatThrownBy(() -> FollowedFile.open(file, "all", BEGINNING)).hasMessageContaining("name a new file");
+        assertThat(file).content().isEqualTo(expected);
+    }
+
+    @Test
+    void refusesADamagedToken() {
+        String token = BEGINNING.toString();
+
+        assertThatThrownBy(() -> EventToken.parse(token.substring(0, 9) + "B" + token.substring(10)))
+                .hasMessageContaining("damaged");
+    }
+
+    private Path getCheckpointFile() {
+        return Path.of(file + ".token");
+    }
+
+    private static HistoryBatch createBatch(long firstIndex, long lastIndex) {
+        List<HistoryPage.Event> events = LongStream.rangeClosed(firstIndex, lastIndex)
+                .mapToObj(index -> new HistoryPage.Event(
+                        new EventId(1, 1, LogPosition.pack(2, index)), index, "FILL", "{\"instrument_id\":0}"))
+                .toList();
+        return new HistoryBatch(events, BEGINNING.withEvent(new EventId(1, 1, LogPosition.pack(2, lastIndex))));
+    }
+}
