@@ -379,6 +379,10 @@
       <field name="shard" id="5" type="uint8"/>
       <field name="halted" id="6" type="BooleanType"/>
       <field name="symbol" id="7" type="symbol"/>
+      <field name="delisted" id="8" type="BooleanType" sinceVersion="3" description="It never trades again, and is also halted"/>
+      <field name="tickSize" id="9" type="price" sinceVersion="3" description="Prices are multiples of it; 0 for none"/>
+      <field name="lotSize" id="10" type="int32" sinceVersion="3" description="Quantities are multiples of it; 0 for none"/>
+      <field name="minQuantity" id="11" type="int64" sinceVersion="3" description="The smallest posting or order; 0 for none"/>
     </group>
   </sbe:message>
 

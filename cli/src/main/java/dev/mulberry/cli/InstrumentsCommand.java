@@ -2,11 +2,15 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
-import dev.mulberry.protocol.Instrument;
+import dev.mulberry.client.model.InstrumentDefinition;
+import dev.mulberry.client.model.InstrumentDetails;
+import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.Prices;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -15,15 +19,23 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Loads and lists instruments. */
+/** Loads, lists and delists instruments. */
 @Command(
         name = "instruments",
-        description = "Load or list instruments.",
-        subcommands = {InstrumentsCommand.LoadCommand.class, InstrumentsCommand.ListCommand.class})
+        description = "Load, list or delist instruments.",
+        subcommands = {
+            InstrumentsCommand.LoadCommand.class,
+            InstrumentsCommand.ListCommand.class,
+            InstrumentsCommand.DelistCommand.class
+        })
 final class InstrumentsCommand {
-    @Command(name = "load", description = "Create the instruments of a CSV file that do not exist yet.")
+    @Command(
+            name = "load",
+            description = "Create the instruments of a CSV file that do not exist yet, and update their rules.")
     static final class LoadCommand extends FileLoadCommand {
-        @Parameters(paramLabel = "FILE", description = "A CSV file with the column symbol.")
+        @Parameters(
+                paramLabel = "FILE",
+                description = "A CSV file with the column symbol, and optionally tick_size, lot_size and min_quantity.")
         private Path file = Path.of("");
 
         @Option(
@@ -34,40 +46,67 @@ final class InstrumentsCommand {
 
         @Override
         CompletableFuture<String> sendChange(Session session) throws IOException {
-            return new Administration(session).loadInstruments(readFile(listSymbols(session)));
+            return new Administration(session)
+                    .defineInstruments(readFile(readRulesBySymbol(session).keySet()));
         }
 
         @Override
         Table tabulateChanges(Session session) throws IOException {
-            Set<String> existingSymbols = listSymbols(session);
-            Table table = new Table("action", "symbol");
-            readFile(existingSymbols).stream()
-                    .filter(symbol -> !existingSymbols.contains(symbol))
-                    .forEach(symbol -> table.addRow("create", symbol));
+            Map<String, InstrumentRules> rulesBySymbol = readRulesBySymbol(session);
+            Table table = new Table("action", "symbol", "tick_size", "lot_size", "min_quantity");
+            for (InstrumentDefinition instrument : readFile(rulesBySymbol.keySet())) {
+                InstrumentRules existing = rulesBySymbol.get(instrument.symbol());
+                InstrumentRules rules = instrument.updateRules(existing == null ? InstrumentRules.NONE : existing);
+                if (!rules.equals(existing)) {
+                    table.addRow(
+                            existing == null ? "create" : "update",
+                            instrument.symbol(),
+                            Prices.toDecimal(rules.tickSize()),
+                            rules.lotSize(),
+                            rules.minQuantity());
+                }
+            }
             return table;
         }
 
-        private List<String> readFile(Set<String> existingSymbols) throws IOException {
-            return ReferenceFiles.readSymbols(file, ignoredColumns, existingSymbols, acceptedSymbols);
+        private List<InstrumentDefinition> readFile(Set<String> existingSymbols) throws IOException {
+            return ReferenceFiles.readInstruments(file, ignoredColumns, existingSymbols, acceptedSymbols);
         }
 
-        private static Set<String> listSymbols(Session session) {
-            return session.listInstruments().join().stream()
-                    .map(Instrument::symbol)
-                    .collect(Collectors.toSet());
+        private static Map<String, InstrumentRules> readRulesBySymbol(Session session) {
+            return session.listInstrumentDetails().join().stream()
+                    .collect(Collectors.toMap(details -> details.instrument().symbol(), InstrumentDetails::rules));
         }
     }
 
-    @Command(name = "list", description = "List the instruments.")
+    @Command(name = "list", description = "List the instruments. A rule of 0 is no rule.")
     static final class ListCommand extends SessionCommand {
         @Override
         int runSession(Session session) {
-            Table table = new Table("id", "symbol", "shard");
-            session.listInstruments()
-                    .join()
-                    .forEach(instrument -> table.addRow(instrument.id(), instrument.symbol(), instrument.shard()));
+            Table table = new Table("id", "symbol", "shard", "tick_size", "lot_size", "min_quantity", "state");
+            for (InstrumentDetails details : session.listInstrumentDetails().join()) {
+                table.addRow(
+                        details.instrument().id(),
+                        details.instrument().symbol(),
+                        details.instrument().shard(),
+                        Prices.toDecimal(details.rules().tickSize()),
+                        details.rules().lotSize(),
+                        details.rules().minQuantity(),
+                        details.delisted() ? "delisted" : details.halted() ? "halted" : "open");
+            }
             printTable(table);
             return ExitCode.OK;
+        }
+    }
+
+    @Command(name = "delist", description = "End all trading in an instrument. It cannot be undone; its history stays.")
+    static final class DelistCommand extends ChangeCommand {
+        @Parameters(paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
+        private String symbol = "";
+
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).delistInstrument(symbol);
         }
     }
 }

@@ -3,19 +3,22 @@ package dev.mulberry.cli;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.csv.CsvFile;
 import dev.mulberry.csv.CsvRow;
 import dev.mulberry.csv.SpreadsheetArtifacts;
+import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.node.control.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Secrets;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
 final class ReferenceFiles {
     private static final String SYMBOL = "symbol";
+    private static final String TICK_SIZE = "tick_size";
+    private static final String LOT_SIZE = "lot_size";
+    private static final String MIN_QUANTITY = "min_quantity";
     private static final String ACCOUNT = "account";
     private static final String ROLE = "role";
     private static final String SECRET = "secret";
@@ -44,13 +50,16 @@ final class ReferenceFiles {
      *
      * @param existingSymbols the symbols that the venue has
      */
-    static List<String> readSymbols(
+    static List<InstrumentDefinition> readInstruments(
             Path file, List<String> ignoredColumns, Set<String> existingSymbols, Set<String> acceptedSymbols)
             throws IOException {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
-        Set<String> symbols = new LinkedHashSet<>();
-        CsvFile.readRows(file, List.of(SYMBOL), ignoredColumns, row -> {
+        Map<String, InstrumentDefinition> instrumentsBySymbol = new LinkedHashMap<>();
+        List<String> optionalColumns = Stream.concat(
+                        Stream.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns.stream())
+                .toList();
+        CsvFile.readRows(file, List.of(SYMBOL), optionalColumns, row -> {
             String symbol = row.getRequiredText(SYMBOL);
             if (!Instrument.isValidSymbol(symbol)) {
                 throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
@@ -58,9 +67,16 @@ final class ReferenceFiles {
             if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
                 requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol));
             }
-            symbols.add(symbol);
+            InstrumentDefinition instrument = new InstrumentDefinition(
+                    symbol,
+                    parseTickSize(row),
+                    parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
+                    parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY));
+            if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
+                throw new IllegalArgumentException("symbol " + symbol + " is listed twice, with different rules");
+            }
         });
-        return requireRows(file, List.copyOf(symbols));
+        return requireRows(file, List.copyOf(instrumentsBySymbol.values()));
     }
 
     /** Returns the secret that {@code file} lists for {@code account}, whatever else the file holds. */
@@ -127,6 +143,18 @@ final class ReferenceFiles {
                 secret,
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
                 parseLimit(row, MAX_RATE, Integer.MAX_VALUE));
+    }
+
+    private static @Nullable Long parseTickSize(CsvRow row) {
+        if (!row.hasValue(TICK_SIZE)) {
+            return null;
+        }
+        BigDecimal tickSize = row.getDecimal(TICK_SIZE);
+        if (tickSize.signum() < 0 || tickSize.stripTrailingZeros().scale() > Prices.DECIMALS) {
+            throw new IllegalArgumentException(TICK_SIZE + " must be 0 (none) or positive, with at most "
+                    + Prices.DECIMALS + " decimals: " + tickSize);
+        }
+        return Prices.fromDecimal(tickSize);
     }
 
     private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {

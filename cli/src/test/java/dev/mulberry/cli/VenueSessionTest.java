@@ -253,6 +253,33 @@ class VenueSessionTest {
     }
 
     @Test
+    void anInstrumentsRulesAreEnforcedUntilItIsDelisted() throws IOException {
+        runSuccessfully("instruments load "
+                + writeFile("rules.csv", "Symbol;Tick size;Lot size;Min quantity\nRULED;0,125;100;200"));
+        runSuccessfully("instruments load " + writeFile("rules.csv", "symbol,min_quantity\nRULED,300"));
+        String post = "post RULED --side sell --request-id 5" + asDealer;
+        String order = "order RULED --side buy --price 100" + asTrader;
+
+        assertFails(
+                post.replace(" --request-id 5", "") + " --price 99.1 --quantity 900",
+                "INVALID_PRICE: price 99.1 is not a multiple of the instrument's tick size 0.125");
+        runSuccessfully(post + " --price 99.125 --quantity 900");
+        assertFails("amend RULED 5 --quantity 950" + asDealer, "lot size 100");
+        runSuccessfully("amend RULED 5 --price 99.25" + asDealer);
+        assertFails(order + " --quantity 200", "minimum quantity 300");
+        assertThat(runSuccessfully(order + " --quantity 300")).contains("FILL");
+
+        runSuccessfully("instruments delist RULED");
+
+        assertFails(order + " --quantity 300", "is delisted");
+        assertFails("resume RULED", "is delisted");
+        assertThat(runSuccessfully("instruments list")).containsPattern("RULED +\\d +0.125 +100 +300 +delisted");
+        assertThat(runSuccessfully("history RULED")).containsSubsequence("POSTED", "FILL");
+        assertThat(runSuccessfully("changes --subject RULED"))
+                .containsSubsequence("operator", "create instrument", "min_quantity 300 (was", "delist");
+    }
+
+    @Test
     void anExportSucceedsWhenSomeShardsHaveNoEvents() {
         assertThat(runSuccessfully("history export " + directory.resolve("sparse.csv")))
                 .contains("sparse.csv");

@@ -1,6 +1,8 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.InstrumentDefinition;
+import dev.mulberry.protocol.Prices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ public final class Administration {
     /** Keeps a command's body within the protocol's limit. */
     private static final int INSTRUMENTS_PER_COMMAND = 60_000;
 
+    private static final int DEFINITIONS_PER_COMMAND = 15_000;
     private static final int ACCOUNTS_PER_COMMAND = 5_000;
 
     private final Session session;
@@ -28,6 +31,23 @@ public final class Administration {
                 "instruments.load",
                 INSTRUMENTS_PER_COMMAND,
                 symbols.stream().map(List::of).toList());
+    }
+
+    /** Like {@link #loadInstruments}, and sets the rules of new and existing instruments. */
+    public CompletableFuture<String> defineInstruments(List<InstrumentDefinition> instruments) {
+        if (instruments.stream().noneMatch(InstrumentDefinition::hasRules)) {
+            return loadInstruments(
+                    instruments.stream().map(InstrumentDefinition::symbol).toList());
+        }
+        return loadInBatches(
+                "instruments.define",
+                DEFINITIONS_PER_COMMAND,
+                instruments.stream().map(Administration::formatInstrument).toList());
+    }
+
+    /** Ends all trading in {@code symbol} for good. Its history stays. Works at a site that is cut off. */
+    public CompletableFuture<String> delistInstrument(String symbol) {
+        return session.runOperatorCommand("instruments.delist", symbol);
     }
 
     /** Creates the accounts that do not exist yet, in order. An existing account keeps its secret. */
@@ -87,6 +107,15 @@ public final class Administration {
                     earlier -> session.runOperatorCommand(command, batch).thenApply(json -> earlier + json + "\n"));
         }
         return results;
+    }
+
+    private static List<String> formatInstrument(InstrumentDefinition instrument) {
+        Long tickSize = instrument.tickSize();
+        return List.of(
+                instrument.symbol(),
+                tickSize == null ? "" : Prices.format(tickSize),
+                formatLimit(instrument.lotSize()),
+                formatLimit(instrument.minQuantity()));
     }
 
     private static String formatLimit(@Nullable Long limit) {

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.PostingQuota;
@@ -135,6 +136,13 @@ public final class Session implements AutoCloseable {
 
     /** Returns every instrument, indexed by id, and adds them to the client's directory. */
     public CompletableFuture<List<Instrument>> listInstruments() {
+        return listInstrumentDetails()
+                .thenApply(details ->
+                        details.stream().map(InstrumentDetails::instrument).toList());
+    }
+
+    /** Like {@link #listInstruments}, with each instrument's current tick size, lot size, minimum quantity and state. */
+    public CompletableFuture<List<InstrumentDetails>> listInstrumentDetails() {
         return appendInstrumentPages(new ArrayList<>());
     }
 
@@ -268,9 +276,9 @@ public final class Session implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<List<Instrument>> appendInstrumentPages(List<Instrument> instruments) {
+    private CompletableFuture<List<InstrumentDetails>> appendInstrumentPages(List<InstrumentDetails> instruments) {
         return fetchInstrumentPage("", instruments.size()).thenCompose(page -> {
-            instruments.addAll(page.instruments());
+            instruments.addAll(page.details());
             return instruments.size() < page.instrumentCount()
                     ? appendInstrumentPages(instruments)
                     : CompletableFuture.completedFuture(List.copyOf(instruments));

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.BooleanType;
@@ -21,6 +22,7 @@ import dev.mulberry.protocol.HistoryQueryEncoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.QuotaQueryEncoder;
 import dev.mulberry.protocol.RequestStatusDecoder;
@@ -42,7 +44,11 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** Creates each kind of {@link Query}: its message, and the decoding of its answer. */
 public final class Queries {
     /** One page of instruments, and the number that the venue has. */
-    public record InstrumentPage(List<Instrument> instruments, int instrumentCount) {}
+    public record InstrumentPage(List<InstrumentDetails> details, int instrumentCount) {
+        public List<Instrument> instruments() {
+            return details.stream().map(InstrumentDetails::instrument).toList();
+        }
+    }
 
     private static final Comparator<PostingQuota> BY_SIDE_AND_BEST_PRICE = Comparator.comparing(PostingQuota::side)
             .thenComparingLong(posting -> posting.side() == Side.BUY ? -posting.price() : posting.price());
@@ -63,9 +69,8 @@ public final class Queries {
             @Override
             void onAnswer(Frame frame, Cursors cursors) {
                 InstrumentListDecoder list = frame.decode(new InstrumentListDecoder());
-                List<Instrument> instruments = new ArrayList<>();
-                list.instruments()
-                        .forEach(row -> instruments.add(new Instrument(row.instrumentId(), row.symbol(), row.shard())));
+                List<InstrumentDetails> instruments = new ArrayList<>();
+                list.instruments().forEach(row -> instruments.add(decodeInstrument(row)));
                 getResult().complete(new InstrumentPage(instruments, list.instrumentCount()));
             }
         };
@@ -235,6 +240,15 @@ public final class Queries {
 
     public static Query<String> runOperatorCommand(String command, List<List<String>> rows) {
         return new OperatorQuery(command, CommandBody.encodeRows(rows));
+    }
+
+    private static InstrumentDetails decodeInstrument(InstrumentListDecoder.InstrumentsDecoder row) {
+        boolean hasRules = row.actingVersion() >= InstrumentListDecoder.InstrumentsDecoder.tickSizeSinceVersion();
+        return new InstrumentDetails(
+                new Instrument(row.instrumentId(), row.symbol(), row.shard()),
+                hasRules ? new InstrumentRules(row.tickSize(), row.lotSize(), row.minQuantity()) : InstrumentRules.NONE,
+                row.halted() == BooleanType.TRUE,
+                row.delisted() == BooleanType.TRUE);
     }
 
     private static PostingQuota decodePosting(QuotaDecoder.PostingsDecoder row) {

@@ -15,6 +15,7 @@ import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListEncoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
@@ -153,11 +154,16 @@ final class QueryHandler {
                 .instrumentCount(referenceData.getInstruments().size());
         InstrumentListEncoder.InstrumentsEncoder rows = answer.instrumentsCount(instruments.size());
         for (Instrument instrument : instruments) {
+            InstrumentRules rules = referenceData.getInstrumentRules(instrument.id());
             rows.next()
                     .instrumentId(instrument.id())
                     .shard((short) instrument.shard())
                     .halted(Protocol.encodeBoolean(referenceData.isHalted(instrument.id())))
-                    .symbol(instrument.symbol());
+                    .symbol(instrument.symbol())
+                    .delisted(Protocol.encodeBoolean(referenceData.isDelisted(instrument.id())))
+                    .tickSize(rules.tickSize())
+                    .lotSize(rules.lotSize())
+                    .minQuantity(rules.minQuantity());
         }
         output.endFrame(answer);
     }

@@ -68,7 +68,9 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
-        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
+        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))
+                && validateInstrumentRules(
+                        session, post.requestId(), post.instrumentId(), post.price(), post.quantity())) {
             int length = commands.writePost(
                     session.getAccount().id(),
                     post.requestId(),
@@ -89,7 +91,9 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
-        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
+        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))
+                && validateInstrumentRules(
+                        session, amend.requestId(), amend.instrumentId(), amend.price(), amend.quantity())) {
             int length = commands.writeAmend(
                     session.getAccount().id(),
                     amend.requestId(),
@@ -109,7 +113,9 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
-        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
+        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))
+                && validateInstrumentRules(
+                        session, order.requestId(), order.instrumentId(), order.price(), order.quantity())) {
             int length = commands.writeOrder(
                     session.getAccount().id(),
                     order.requestId(),
@@ -220,6 +226,17 @@ final class RequestHandler {
         rejection = selectFirst(rejection, RequestValidator.checkRequestId("requestId", requestId));
         rejection = selectFirst(rejection, RequestValidator.checkCursor(cursor));
         rejection = selectFirst(rejection, argumentRejection);
+        if (rejection != null) {
+            context.rejectRequest(session, requestId, rejection);
+        }
+        return rejection == null;
+    }
+
+    /** Answers the request, and returns false, if it breaks a rule of its instrument. */
+    private boolean validateInstrumentRules(
+            Session session, long requestId, int instrumentId, long price, long quantity) {
+        Rejection rejection =
+                InstrumentValidator.checkTerms(context.getNode().getReferenceData(), instrumentId, price, quantity);
         if (rejection != null) {
             context.rejectRequest(session, requestId, rejection);
         }

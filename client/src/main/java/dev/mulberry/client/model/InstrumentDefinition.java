@@ -1,0 +1,22 @@
+package dev.mulberry.client.model;
+
+import dev.mulberry.protocol.InstrumentRules;
+import org.jspecify.annotations.Nullable;
+
+/** An instrument to create, or whose {@link InstrumentRules} to update. A rule that is null keeps its value, and 0 removes it. */
+public record InstrumentDefinition(
+        String symbol,
+        @Nullable Long tickSize,
+        @Nullable Long lotSize,
+        @Nullable Long minQuantity) {
+    public boolean hasRules() {
+        return tickSize != null || lotSize != null || minQuantity != null;
+    }
+
+    public InstrumentRules updateRules(InstrumentRules current) {
+        return new InstrumentRules(
+                tickSize == null ? current.tickSize() : tickSize,
+                lotSize == null ? current.lotSize() : Math.toIntExact(lotSize),
+                minQuantity == null ? current.minQuantity() : minQuantity);
+    }
+}

@@ -1,0 +1,11 @@
+package dev.mulberry.client.model;
+
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
+
+/**
+ * An instrument with those of its properties that an operator can change.
+ *
+ * @param halted also true while the whole venue is halted, and once the instrument is delisted
+ */
+public record InstrumentDetails(Instrument instrument, InstrumentRules rules, boolean halted, boolean delisted) {}
