@@ -185,11 +185,6 @@ public final class RaftGroup {
         state.recovery.setRollbackPossible(false);
     }
 
-    /** Returns whether this replica leads and has applied every entry of earlier terms. */
-    public boolean isServingLeader() {
-        return state.getRole() instanceof Leader leader && leader.isServing();
-    }
-
     /** Returns whether the durable log again holds everything that this replica may have acknowledged before. */
     public boolean isRecovered() {
         return state.recovery.isRecovered();

@@ -26,7 +26,7 @@ public interface RaftHost {
     /** Applies a committed command. Indexes ascend, and skip the entries that the group writes for itself. */
     void apply(long index, DirectBuffer command, int offset, int length);
 
-    /** Reports a change of {@link RaftGroup#isServingLeader}. */
+    /** Reports a change in whether this replica leads and has applied every entry of earlier terms. */
     void onLeadershipChanged(boolean servingLeader);
 
     /**

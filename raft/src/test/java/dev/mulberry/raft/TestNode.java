@@ -38,7 +38,11 @@ final class TestNode implements RaftHost {
     }
 
     boolean isServingLeader() {
-        return isRunning() && !paused && group.isServingLeader();
+        if (!isRunning() || paused) {
+            return false;
+        }
+        RaftStatus status = getStatus();
+        return status.role() == RaftStatus.RoleName.LEADER && status.waitReason() == RaftStatus.WaitReason.NONE;
     }
 
     RaftStatus getStatus() {

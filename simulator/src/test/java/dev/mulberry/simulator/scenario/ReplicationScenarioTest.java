@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.raft.RaftStatus;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -97,7 +98,7 @@ class ReplicationScenarioTest extends Scenario {
 
         simulation.runUntil(
                 "a1 resigns",
-                () -> !getRaftGroup("a1").isServingLeader()
+                () -> getRaftGroup("a1").getStatus().role() != RaftStatus.RoleName.LEADER
                         || getRaftGroup("a2").getTerm() > getRaftGroup("a1").getTerm());
         assertThat(order.isAnswered()).isFalse();
         assertThat(listEvents("a", EventType.FILL)).isEmpty();
