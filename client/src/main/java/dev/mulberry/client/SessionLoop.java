@@ -33,7 +33,7 @@ final class SessionLoop {
     SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext) {
         this.eventLoop = (SingleThreadIoEventLoop) eventLoop;
         this.calls = new CallQueue(eventLoop);
-        this.bootstrap = template.clone(eventLoop);
+        this.bootstrap = template.clone(eventLoop).resolver(BackgroundResolvers.SYSTEM);
         this.sslContext = sslContext;
         eventLoop.scheduleWithFixedDelay(timers::pollDueSessions, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
