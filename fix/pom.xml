@@ -26,7 +26,7 @@
       <artifactId>quickfixj-core</artifactId>
       <version>2.3.1</version>
       <exclusions>
-        <!-- Sessions run over Netty. -->
+        <!-- The gateway uses only the parser and the dictionary. -->
         <exclusion>
           <groupId>org.apache.mina</groupId>
           <artifactId>mina-core</artifactId>
@@ -51,6 +51,13 @@
       <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-core</artifactId>
       <version>2.0.0</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- The transport of a stock QuickFIX/J 2.3.1 client, in the version that it ships with. -->
+    <dependency>
+      <groupId>org.apache.mina</groupId>
+      <artifactId>mina-core</artifactId>
+      <version>2.1.4</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quickfix.Message;
+import quickfix.field.SendingTime;
 
 /** Runs the gateway in its own JVM, which resolves names only from a hosts file and caches nothing. */
 @Timeout(180)
@@ -42,6 +43,7 @@ class FixCommandTest {
                 Files.writeString(hostsFile, "127.0.0.1 localhost\n");
 
                 Message logon = new Message(LOGON.replace('|', '\u0001'), /* validate= */ false);
+                logon.getHeader().setField(new SendingTime());
                 client.getOutputStream().write(logon.toString().getBytes(ISO_8859_1));
 
                 assertThatNoException().isThrownBy(() -> nodeListener.accept().close());

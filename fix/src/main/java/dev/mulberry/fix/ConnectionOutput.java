@@ -2,6 +2,9 @@ package dev.mulberry.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.store.Store;
 import dev.mulberry.transport.TlsStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,12 +22,13 @@ final class ConnectionOutput {
 
     private static final long BLOCKING_UNSENT_BYTES = 2L << 20;
 
-    /** Only direct answers to the client's messages, which do not wait, can take the output this far. */
-    private static final long MAX_UNSENT_BYTES = 64L << 20;
+    /** Small, because the session's next fill waits behind this much. */
+    private static final long BUSY_UNSENT_BYTES = 128L << 10;
 
     private final Channel channel;
     private final Store store;
     private final GroupCommit commit;
+    private final MemoryBudget.Share memory;
 
     private StringBuilder uncommittedText = new StringBuilder();
     private long transactionNumber;
@@ -33,12 +37,12 @@ final class ConnectionOutput {
     private final AtomicLong unsentBytes = new AtomicLong();
 
     private long writtenBytes;
-    private volatile int largestWriteBytes;
 
-    ConnectionOutput(Channel channel, Store store, GroupCommit commit) {
+    ConnectionOutput(Channel channel, Store store, GroupCommit commit, MemoryBudget.Share memory) {
         this.channel = channel;
         this.store = store;
         this.commit = commit;
+        this.memory = memory;
     }
 
     void addMessage(String message) {
@@ -53,9 +57,7 @@ final class ConnectionOutput {
         }
         uncommittedText.append(message);
         unsentBytes.addAndGet(message.length());
-        if (uncommittedText.length() > largestWriteBytes) {
-            largestWriteBytes = uncommittedText.length();
-        }
+        memory.chargeBytes(message.length());
     }
 
     /** Returns whether reports must wait until the client has read more. */
@@ -63,17 +65,21 @@ final class ConnectionOutput {
         return unsentBytes.get() >= BLOCKING_UNSENT_BYTES;
     }
 
+    /** Returns whether lists and market data must wait. */
+    boolean isBusy() {
+        return unsentBytes.get() >= BUSY_UNSENT_BYTES;
+    }
+
     private void writeBytes(byte[] bytes) {
         writtenBytes += bytes.length;
-        // The answer to a ResendRequest is one write, which may exceed the limit however fast the client reads.
-        if (unsentBytes.get() > MAX_UNSENT_BYTES + largestWriteBytes) {
-            LOGGER.info("Disconnecting {}: it has not read {} bytes", channel.remoteAddress(), unsentBytes);
-            channel.close();
-        } else if (writtenBytes > TlsStream.MAX_BYTES_PER_KEY) {
+        if (writtenBytes > TlsStream.MAX_BYTES_PER_KEY) {
             LOGGER.info("Disconnecting {}: its TLS key has reached its usage limit", channel.remoteAddress());
             channel.close();
         } else {
-            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> unsentBytes.addAndGet(-bytes.length));
+            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).addListener(_ -> {
+                unsentBytes.addAndGet(-bytes.length);
+                memory.releaseBytes(bytes.length);
+            });
         }
     }
 }

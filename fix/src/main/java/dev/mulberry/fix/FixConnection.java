@@ -1,98 +1,121 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.Session;
-import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.marketdata.BookFeeds;
+import dev.mulberry.fix.marketdata.SecurityLists;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.order.OrderEntry;
+import dev.mulberry.fix.order.VenueBridge;
+import dev.mulberry.fix.session.LogonRequest;
+import dev.mulberry.fix.session.SessionId;
+import dev.mulberry.fix.session.SessionLayer;
 import dev.mulberry.protocol.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quickfix.FieldMap;
-import quickfix.Message;
-import quickfix.Responder;
-import quickfix.SessionID;
-import quickfix.field.BeginString;
-import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
-import quickfix.field.SendingTime;
-import quickfix.field.Symbol;
-import quickfix.field.TargetCompID;
-import quickfix.field.Text;
 
 /**
  * One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. Netty
- * calls it on the socket thread, where it only queues work for the gateway's event loop.
+ * calls it on a socket thread, where it only parses messages and queues work for the gateway's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class FixConnection extends SimpleChannelInboundHandler<String> implements Responder {
+final class FixConnection extends SimpleChannelInboundHandler<String> implements SessionLayer.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixConnection.class);
     private static final int LOGON_TIMEOUT_SECONDS = 15;
     private static final int TOKEN_INTERVAL_SECONDS = 10;
+    private static final Duration VENUE_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final int REPORT_WINDOW_BYTES = 1 << 20;
+
+    /** Below the 2 s for which common engines await the answer to a Logout. */
+    private static final int MAX_LOGOUT_DELAY_MILLIS = 1_500;
+
+    private static final int LOGOUT_POLL_MILLIS = 10;
 
     private final GatewayContext context;
     private final Channel channel;
+    private final MemoryBudget.Share memory;
     private final ConnectionOutput output;
-    private final StepQueue steps;
-
-    /** Separate from the client's messages, so that a cancel does not wait behind a replay. */
-    private final StepQueue reportSteps;
-
-    private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+    private final ConnectionQueues queues;
+    private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
     private final Future<?> timer;
-    private @Nullable SessionID sessionId;
+    private @Nullable LogonRequest logon;
     private @Nullable VenueBridge bridge;
     private @Nullable SessionLayer session;
+    private @Nullable ApplicationRouter router;
     private int ageSeconds;
     private boolean disconnected;
 
     /** Owned by the socket thread. */
-    private boolean logonReceived;
+    private boolean firstMessageReceived;
 
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
-        Runnable overflowAction =
-                () -> logOut(Reason.OVERLOADED + ": too many messages are queued; log on again to continue");
-        this.output = new ConnectionOutput(channel, context.store(), context.commit());
-        this.steps = new StepQueue(
-                context.eventLoop(),
-                context.commit(),
+        this.memory = context.memory().openShare(this::evictConnection);
+        this.output = new ConnectionOutput(channel, context.store(), context.commit(), memory);
+        this.queues = new ConnectionQueues(
+                context,
+                memory,
+                output,
                 paused -> channel.config().setAutoRead(!paused),
-                overflowAction);
-        this.reportSteps =
-                new StepQueue(context.eventLoop(), context.commit(), new ReportFlowControl(), overflowAction);
-        reportSteps.addStep(() -> loggedOn, () -> {});
+                // A future that is incomplete here holds only a pause: no step runs, and so none resumes, before the
+                // logon.
+                paused -> venueSession.thenAccept(venue -> venue.setReportsPaused(paused)));
+        queues.getReportSteps().addStep(() -> requestsResumed, () -> {});
         this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
-        if (!logonReceived) {
-            logonReceived = true;
-            steps.addStep(() -> authenticateClient(text));
-            steps.addStep(() -> Objects.requireNonNull(bridge).getVenueSession(), () -> completeLogon(text));
-        } else {
-            CompletableFuture<?> lookup = lookUpInstrument(text);
-            steps.addStep(() -> lookup, () -> receiveMessage(text, lookup));
+        InboundMessage message = InboundMessage.parseMessage(text);
+        StepQueue steps = queues.getInputSteps();
+        if (!firstMessageReceived) {
+            firstMessageReceived = true;
+            steps.addStep(() -> authenticateClient(message));
+            steps.addTask(
+                    () -> Objects.requireNonNull(bridge).getVenueSession(),
+                    0,
+                    PagedTask.createLazily(this::completeLogon));
+        } else if (message != null) {
+            CompletableFuture<?> lookup = lookUpInstruments(message);
+            steps.addTask(
+                    () -> lookup,
+                    message.estimateHeapBytes(),
+                    PagedTask.createLazily(() -> receiveMessage(message, lookup)));
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext handlerContext) {
-        runAheadOfSteps(this::disconnect);
+        runAheadOfSteps(() -> {
+            if (!disconnected && session != null && logon != null) {
+                LOGGER.info("{}: the connection ended without a Logout", logon.getSessionId());
+            }
+            disconnect();
+        });
     }
 
     @Override
@@ -105,9 +128,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     @Override
-    public boolean send(String message) {
-        output.addMessage(message);
-        return true;
+    public void writeMessage(String text) {
+        output.addMessage(text);
+    }
+
+    @Override
+    public void onApplicationMessage(InboundMessage message) {
+        Objects.requireNonNull(router).routeMessage(message);
+    }
+
+    @Override
+    public void onLogoutRequested() {
+        confirmLogoutWithin(MAX_LOGOUT_DELAY_MILLIS);
     }
 
     @Override
@@ -116,12 +148,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             return;
         }
         disconnected = true;
-        steps.close();
-        reportSteps.close();
+        queues.close();
+        memory.close();
         timer.cancel(false);
-        context.connections().remove(sessionId, this);
-        if (session != null) {
-            session.unregisterSession();
+        if (logon != null) {
+            context.connections().remove(logon.getSessionId(), this);
         }
         if (bridge != null) {
             context.commit().deferOutput(bridge::close);
@@ -129,77 +160,147 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         context.commit().deferOutput(channel::close);
     }
 
-    @Override
-    public String getRemoteAddress() {
-        return String.valueOf(channel.remoteAddress());
-    }
-
     private void runAheadOfSteps(Runnable action) {
         context.eventLoop().execute(() -> context.commit().runStep(action));
     }
 
-    private void authenticateClient(String logon) {
-        LogonRequest request = new LogonRequest(logon, context.settings().cancelOnDisconnect());
-        SessionID id = request.getSessionId();
-        sessionId = id;
+    private void authenticateClient(@Nullable InboundMessage message) {
+        if (message == null
+                || !message.getType().equals(MsgType.LOGON)
+                || message.getHeader().getText(SenderCompID.FIELD).isEmpty()) {
+            dropConnection("the first message is not a Logon with a SenderCompID");
+            return;
+        }
+        LogonRequest request = new LogonRequest(message, context.settings().cancelOnDisconnect());
+        logon = request;
         try {
-            request.requireValid();
+            request.requireValid(Instant.now());
         } catch (RequestRefusal refusal) {
             logOut(refusal.getText());
             return;
         }
+        SessionState state = context.peekSessionState(request.getSessionId());
         VenueBridge created = new VenueBridge(
-                context, request.createVenueOptions(), context.readResumePoint(id), reportSteps, this::logOut);
+                context.client(),
+                context.settings().siteAddresses(),
+                createVenueOptions(request, state),
+                state.cursor().readResumePoint(),
+                queues.getReportSteps(),
+                this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);
     }
 
-    private void completeLogon(String logon) {
-        SessionID id = Objects.requireNonNull(sessionId);
+    private static SessionOptions createVenueOptions(LogonRequest request, SessionState state) {
+        SessionOptions options = SessionOptions.of(request.getSessionId().account(), request.getPassword())
+                .withConnectTimeout(VENUE_CONNECT_TIMEOUT)
+                .withReportWindow(REPORT_WINDOW_BYTES);
+        if (request.getSessionId().dropCopy()) {
+            return options.withDropCopy();
+        }
+        // A Logon that will be refused must neither start nor postpone a cancel-on-disconnect.
+        return request.getCancelOnDisconnect().isZero() || request.findSequenceError(state.messages()) != null
+                ? options
+                : options.withCancelOnDisconnect(request.getCancelOnDisconnect());
+    }
+
+    private PagedTask completeLogon() {
+        LogonRequest request = Objects.requireNonNull(logon);
         VenueBridge venue = Objects.requireNonNull(bridge);
+        SessionId id = request.getSessionId();
         if (venue.getVenueSession().isCompletedExceptionally()) {
             // The detail names nodes, which an unauthenticated client should not learn.
-            logOut(getFailureReason(venue.getVenueSession()).name());
-            return;
+            Reason reason = RequestRefusal.fromFailure(venue.getVenueSession().exceptionNow())
+                    .getReason();
+            return PagedTask.of(() -> logOut(reason.name()));
         }
-        FixConnection previous = context.connections().put(id, this);
-        if (previous != null) {
-            previous.logOut("the session has logged on through another connection");
+        if (context.connections().containsKey(id)) {
+            return PagedTask.of(() -> dropConnection(id + " is logged on through another connection"));
         }
-        SessionStore store = context.openSessionStore(id);
-        SessionLayer layer = new SessionLayer(
-                id, id.getTargetSubID().isEmpty() ? RequestTranslator.MESSAGE_TYPES : Set.of(), store, this);
+        SessionState state = context.openSessionState(id);
+        String sequenceError = request.findSequenceError(state.messages());
+        return sequenceError != null ? PagedTask.of(() -> logOut(sequenceError)) : startSession(request, state, venue);
+    }
+
+    private PagedTask startSession(LogonRequest request, SessionState state, VenueBridge venueBridge) {
+        SessionId id = request.getSessionId();
+        context.connections().put(id, this);
+        SessionLayer layer =
+                new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
-        layer.receiveMessage(logon);
-        if (layer.isLoggedOn()) {
-            venue.start(store, layer::sendMessage);
-            loggedOn.complete(true);
-        } else {
-            disconnect();
+        layer.acceptLogon(request);
+        Session venue = venueBridge.getVenueSession().join();
+        InstrumentDirectory directory = context.client().getInstrumentDirectory();
+        OrderEntry orders =
+                new OrderEntry(venue, directory, state.orders(), context.commit(), memory, layer::sendMessage);
+        router = new ApplicationRouter(
+                id.dropCopy(),
+                orders,
+                new SecurityLists(venue, queues.getQuerySteps(), memory, layer::sendMessage),
+                new BookFeeds(venue, directory, queues.getBookSteps(), memory, layer::sendMessage),
+                queues.getQuerySteps(),
+                layer::sendMessage);
+        return venueBridge.start(state.cursor(), orders).andThen(PagedTask.of(() -> requestsResumed.complete(true)));
+    }
+
+    /**
+     * Returns a future that fails if the venue did not say whether a symbol exists. A cancel needs no lookup, whose answer
+     * could arrive behind a replay.
+     */
+    private CompletableFuture<?> lookUpInstruments(InboundMessage message) {
+        if (message.getType().equals(MsgType.ORDER_CANCEL_REQUEST)
+                || message.getType().equals(MsgType.QUOTE_CANCEL)) {
+            return venueSession;
         }
-    }
-
-    /** A cancel needs no lookup, whose answer could arrive behind a replay. */
-    private CompletableFuture<?> lookUpInstrument(String text) {
-        String symbol = InboundMessage.readField(text, Symbol.FIELD);
-        return symbol.isEmpty() || InboundMessage.readField(text, MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)
+        List<String> symbols = new ArrayList<>();
+        message.collectSymbols(symbols);
+        symbols.removeIf(symbol -> context.client().getInstrumentDirectory().findBySymbol(symbol) != null);
+        return symbols.isEmpty()
                 ? venueSession
-                : venueSession.thenCompose(venue -> venue.findInstrument(symbol));
+                : venueSession.thenCompose(venue -> CompletableFuture.allOf(symbols.stream()
+                        .distinct()
+                        .map(symbol -> lookUpInstrument(venue, symbol))
+                        .toArray(CompletableFuture<?>[]::new)));
     }
 
-    private void receiveMessage(String text, CompletableFuture<?> lookup) {
-        if (lookup.isCompletedExceptionally() && getFailureReason(lookup) != Reason.UNKNOWN_INSTRUMENT) {
-            // The message's sequence number stays unused, so the client resends it. A refusal could drop a mass cancel.
-            logOut(VenueBridge.UNAVAILABLE_TEXT);
+    private static CompletableFuture<Boolean> lookUpInstrument(Session venue, String symbol) {
+        return venue.findInstrument(symbol)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(
+                        failure -> RequestRefusal.fromFailure(failure).getReason() == Reason.UNKNOWN_INSTRUMENT
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private PagedTask receiveMessage(InboundMessage message, CompletableFuture<?> lookup) {
+        // After a failed lookup the sequence number stays unused, so the client resends. A refusal could drop a mass
+        // cancel.
+        return lookup.isCompletedExceptionally()
+                ? PagedTask.of(() -> logOut(VenueBridge.UNAVAILABLE_TEXT))
+                : Objects.requireNonNull(session).receiveMessage(message);
+    }
+
+    /** The venue session ends with the connection, so a cancel that is still on its way would wait for the next logon. */
+    private void confirmLogoutWithin(int remainingMillis) {
+        if (disconnected) {
             return;
         }
-        Objects.requireNonNull(session).receiveMessage(text).forEach(Objects.requireNonNull(bridge)::onMessage);
+        if (remainingMillis <= 0 || Objects.requireNonNull(router).orders().areRequestsAcknowledged()) {
+            Objects.requireNonNull(session).confirmLogout();
+        } else {
+            context.eventLoop()
+                    .schedule(
+                            () -> context.commit()
+                                    .runStep(() -> confirmLogoutWithin(remainingMillis - LOGOUT_POLL_MILLIS)),
+                            LOGOUT_POLL_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        }
     }
 
     private void runTimers() {
         ageSeconds++;
         if (session != null && bridge != null) {
-            session.runTimers();
+            session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
             if (ageSeconds % TOKEN_INTERVAL_SECONDS == 1) {
                 bridge.saveResumeToken();
             }
@@ -208,49 +309,28 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         }
     }
 
+    /** Called on any thread. */
+    private void evictConnection(long heldBytes) {
+        runAheadOfSteps(() -> logOut(Reason.OVERLOADED + ": the connection holds " + heldBytes
+                + " bytes of unread or unprocessed messages; log on again to continue"));
+    }
+
     private void logOut(String reason) {
         if (disconnected) {
             return;
         }
         if (session != null) {
             session.logOut(reason);
-        } else {
-            LOGGER.info("Refused {}: {}", getRemoteAddress(), reason);
-            if (sessionId != null) {
-                send(formatRefusal(sessionId, reason));
-            }
+            return;
         }
+        if (logon != null) {
+            writeMessage(logon.formatRefusal(reason, Instant.now()));
+        }
+        dropConnection(reason);
+    }
+
+    private void dropConnection(String reason) {
+        LOGGER.info("Refused {}: {}", channel.remoteAddress(), reason);
         disconnect();
-    }
-
-    /** Formats a Logout outside any session, so that an unauthenticated client cannot use up a sequence number. */
-    private static String formatRefusal(SessionID id, String reason) {
-        Message logout =
-                OutboundMessage.ofType(MsgType.LOGOUT).set(Text.FIELD, reason).message();
-        FieldMap header = logout.getHeader();
-        header.setString(BeginString.FIELD, id.getBeginString());
-        header.setString(SenderCompID.FIELD, id.getSenderCompID());
-        header.setString(TargetCompID.FIELD, id.getTargetCompID());
-        header.setInt(MsgSeqNum.FIELD, 1);
-        header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
-        return logout.toString();
-    }
-
-    private static Reason getFailureReason(CompletableFuture<?> failed) {
-        return failed.exceptionNow() instanceof MulberryException failure ? failure.getReason() : Reason.UNAVAILABLE;
-    }
-
-    /** Slows the venue's reports to the pace of the client, and a replay also to that of the database. */
-    private final class ReportFlowControl implements StepQueue.FlowControl {
-        @Override
-        public void setSourcePaused(boolean paused) {
-            // A future that is incomplete here holds only a pause: no step runs, and so none resumes, before the logon.
-            venueSession.thenAccept(venue -> venue.setReportsPaused(paused));
-        }
-
-        @Override
-        public boolean isOutputBlocked(boolean backlogged) {
-            return output.isBlocked() || (backlogged && context.store().isDatabaseLagging());
-        }
     }
 }

@@ -1,6 +1,11 @@
 package dev.mulberry.fix;
 
 import dev.mulberry.client.MulberryClient;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.message.FixFrameDecoder;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.store.Store;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,33 +16,46 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A FIX 4.4 acceptor for one site. One event loop owns every session, and a second thread their sockets and TLS. For more
- * throughput, run several gateways and divide the accounts among them.
+ * A FIX 4.4 acceptor for one site. One event loop owns every session, and two more threads their sockets, TLS and parsing.
+ * For more throughput, run several gateways and divide the accounts among them.
  *
  * <pre>
- * socket - FixConnection - SessionLayer - RequestTranslator - VenueRequests - venue
- *                                       \ ReportTranslator - VenueBridge ---/
+ * socket - FixConnection - SessionLayer - ApplicationRouter - OrderEntry - VenueBridge - venue
+ *                                                           \ SecurityLists, BookFeeds -/
  * </pre>
  *
  * {@link GroupCommit} explains why a crash at any moment neither repeats an order nor loses a fill.
  */
 public final class FixGateway implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FixGateway.class);
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+    private static final int SOCKET_THREAD_COUNT = 2;
+    private static final int HEAP_TO_BUDGET_RATIO = 4;
+
+    /** Without heartbeats, only TCP notices a dead client, whose connection keeps its session from logging on again. */
+    private static final int KEEP_ALIVE_SECONDS = 10;
 
     private final EventLoop eventLoop = new DefaultEventLoop(new DefaultThreadFactory("fix-loop"));
-    private final EventLoopGroup socketLoop =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("fix-sockets"), NioIoHandler.newFactory());
+    private final EventLoopGroup socketLoop = new MultiThreadIoEventLoopGroup(
+            SOCKET_THREAD_COUNT, new DefaultThreadFactory("fix-sockets"), NioIoHandler.newFactory());
     private final GatewayContext context;
     private final ChannelFuture listening;
 
@@ -48,19 +66,33 @@ public final class FixGateway implements AutoCloseable {
                 eventLoop,
                 store,
                 new GroupCommit(store, eventLoop),
+                new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_TO_BUDGET_RATIO),
                 new HashMap<>(),
                 new HashMap<>());
         context = shared;
+        eventLoop.execute(InboundMessage::loadDictionary);
+        socketLoop.forEach(thread -> thread.execute(InboundMessage::loadDictionary));
         listening = new ServerBootstrap()
                 .group(socketLoop)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEP_ALIVE_SECONDS)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEP_ALIVE_SECONDS)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (!shared.memory().canAdmitConnection()) {
+                            LOGGER.warn(
+                                    "Refused {}: the heap allows at most {} connections",
+                                    channel.remoteAddress(),
+                                    shared.memory().getMaxConnectionCount());
+                            var _ = channel.close();
+                            return;
+                        }
                         channel.pipeline()
                                 .addLast(
-                                        sslContext.newHandler(channel.alloc()),
+                                        createTlsHandler(sslContext, channel),
                                         new FixFrameDecoder(),
                                         new FixConnection(shared, channel));
                     }
@@ -104,5 +136,17 @@ public final class FixGateway implements AutoCloseable {
                     .syncUninterruptibly();
         }
         context.store().close();
+    }
+
+    /**
+     * Turns session tickets off. BoringSSL sends them together with the first answer, and MINA 2.1.4, under QuickFIX/J 2.3.1,
+     * stops decrypting after a TLS 1.3 ticket, so it never sees the Logon behind it.
+     */
+    private static SslHandler createTlsHandler(SslContext sslContext, Channel channel) {
+        SslHandler handler = sslContext.newHandler(channel.alloc());
+        if (handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+            SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
+        }
+        return handler;
     }
 }

@@ -1,14 +1,19 @@
 package dev.mulberry.fix;
 
 import dev.mulberry.client.MulberryClient;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.session.SessionId;
+import dev.mulberry.fix.store.Store;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
-import quickfix.SessionID;
 
 /**
  * What the connections of one gateway share. Confined to its event loop.
  *
- * @param connections the authenticated connection of each session
+ * @param connections the logged-on connection of each session
+ * @param sessionStates the sessions that have logged on since the start
  */
 record GatewayContext(
         FixSettings settings,
@@ -16,17 +21,16 @@ record GatewayContext(
         ScheduledExecutorService eventLoop,
         Store store,
         GroupCommit commit,
-        Map<SessionID, FixConnection> connections,
-        Map<SessionID, SessionStore> sessionStores) {
-    /** Returns the one store of an authenticated session. */
-    SessionStore openSessionStore(SessionID id) {
-        return sessionStores.computeIfAbsent(id, _ -> new SessionStore(store, id.toString()));
+        MemoryBudget memory,
+        Map<SessionId, FixConnection> connections,
+        Map<SessionId, SessionState> sessionStates) {
+    /** Returns the one writable state of an authenticated session. */
+    SessionState openSessionState(SessionId id) {
+        return sessionStates.computeIfAbsent(id, _ -> SessionState.readState(store, id));
     }
 
-    /** Keeps nothing in memory, because the client is not authenticated yet. */
-    SessionStore.ResumePoint readResumePoint(SessionID id) {
-        return sessionStores
-                .getOrDefault(id, new SessionStore(store, id.toString()))
-                .readResumePoint();
+    /** Returns a state for reading. It keeps nothing in memory, because the client is not authenticated yet. */
+    SessionState peekSessionState(SessionId id) {
+        return Objects.requireNonNullElseGet(sessionStates.get(id), () -> SessionState.readState(store, id));
     }
 }

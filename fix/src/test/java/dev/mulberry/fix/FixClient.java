@@ -1,12 +1,11 @@
 package dev.mulberry.fix;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.paritytrading.philadelphia.FIXConfig;
 import com.paritytrading.philadelphia.FIXConnection;
 import com.paritytrading.philadelphia.FIXConnectionStatusListener;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXVersion;
+import dev.mulberry.fix.message.FixText;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 
 /** A FIX client on Philadelphia, which shares no code with QuickFIX/J. Messages are written as {@code 35=8|150=F|}. */
 final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
@@ -49,7 +47,7 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
                 .setSenderCompID(account)
                 .setTargetCompID("MULBERRY")
                 .setFieldCapacity(256)
-                .setMaxFieldCount(40)
+                .setMaxFieldCount(64)
                 .setRxBufferCapacity(1 << 16)
                 .setInMsgSeqNum(connection == null ? 1 : connection.getInMsgSeqNum())
                 .setOutMsgSeqNum(connection == null ? 1 : connection.getOutMsgSeqNum())
@@ -117,11 +115,8 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     /** Returns the next message, which must have {@code fields} and pass the stock FIX 4.4 dictionary. */
     String expectMessage(String fields) throws Exception {
         String message = receiveMessage();
-        assertThat(message)
-                .contains(Stream.of(fields.split("\\|", -1))
-                        .map(field -> "|" + field + "|")
-                        .toList());
-        FixVenue.validateMessage(message);
+        FixText.assertHasFields(message, fields);
+        FixText.validateMessage(FixText.frameBody(message.substring(1)));
         return message;
     }
 

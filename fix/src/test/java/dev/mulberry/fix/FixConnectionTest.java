@@ -3,6 +3,10 @@ package dev.mulberry.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.message.FixText;
+import dev.mulberry.fix.store.Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -10,6 +14,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +28,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits of a connection that need no venue, on a gateway with cancel-on-disconnect. */
 class FixConnectionTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final Queue<Runnable> commitTasks = new ArrayDeque<>();
 
+    private final MemoryBudget memory = new MemoryBudget(Long.MAX_VALUE);
     private Store store;
     private GroupCommit commit;
 
@@ -41,7 +48,14 @@ class FixConnectionTest {
         channel.pipeline()
                 .addLast(new FixConnection(
                         new GatewayContext(
-                                settings, null, channel.eventLoop(), store, commit, new HashMap<>(), new HashMap<>()),
+                                settings,
+                                null,
+                                channel.eventLoop(),
+                                store,
+                                commit,
+                                memory,
+                                new HashMap<>(),
+                                new HashMap<>()),
                         channel));
     }
 
@@ -52,19 +66,28 @@ class FixConnectionTest {
 
     @ParameterizedTest
     @CsvSource({
-        "35=D|56=MULBERRY|108=30,expected a Logon",
         "35=A|56=OTHER|108=30,TargetCompID MULBERRY",
         "35=A|56=MULBERRY|108=30|553=other,Username",
         "35=A|56=MULBERRY|108=0,HeartBtInt of 1 to 60",
         "35=A|56=MULBERRY|108=61,HeartBtInt of 1 to 60",
-        "35=A|56=MULBERRY|108=-0,HeartBtInt must be",
-        "35=A|56=MULBERRY|108=99999999999,HeartBtInt must be"
+        "35=A|56=MULBERRY|108=-5,HeartBtInt must be",
+        "35=A|56=MULBERRY|108=99999999999,tag 108"
     })
     void refusesAnInvalidLogonWithItsCause(String fields, String expectedCause) {
-        channel.writeInbound(("8=FIX.4.4|9=0|" + fields + "|49=account|10=000|").replace('|', '\u0001'));
+        receiveMessage(fields + "|98=0");
         commitSteps();
 
         assertThat(channel.<ByteBuf>readOutbound().toString(ISO_8859_1)).contains("35=5", "34=1", expectedCause);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=0|56=MULBERRY", "35=A|56=MULBERRY|9x=0"})
+    void case2SAFirstMessageThatIsNoLogonIsNotAnswered(String fields) {
+        receiveMessage(fields);
+        commitSteps();
+
+        assertThat(channel.outboundMessages()).isEmpty();
         assertThat(channel.isOpen()).isFalse();
     }
 
@@ -94,17 +117,23 @@ class FixConnectionTest {
             @Override
             public void flush(ChannelHandlerContext context) {}
         });
-        ConnectionOutput output = new ConnectionOutput(channel, store, commit);
+        ConnectionOutput output = new ConnectionOutput(
+                channel, store, commit, memory.openShare(_ -> channel.close().syncUninterruptibly()));
         String message = "x".repeat(8 << 20);
 
-        for (int count = 0; count < 10; count++) {
+        for (int count = 0; count < 9; count++) {
             assertThat(channel.isOpen()).isTrue();
             commit.runStep(() -> output.addMessage(message));
-            commitSteps();
             assertThat(output.isBlocked()).isTrue();
+            commitSteps();
         }
 
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    private void receiveMessage(String fields) {
+        channel.writeInbound(FixText.frameBody(
+                fields.replace("|56=", "|34=1|49=account|52=" + FixText.formatTime(Instant.now()) + "|56=") + "|"));
     }
 
     /** Waits for the redo log's thread, so that it never uses the channel at the same time as the test. */

@@ -2,14 +2,18 @@ package dev.mulberry.fix;
 
 import static dev.mulberry.fix.FixClient.getField;
 import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.fix.message.FixText;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a dealer's offer of 3,000 at 99.5 at site a, and a trader at site b. */
 @Timeout(180)
@@ -44,15 +49,7 @@ class FixGatewayTest {
 
     @BeforeAll
     static void startVenue(@TempDir Path directory) throws Exception {
-        venue = new FixVenue(
-                directory,
-                options -> options.nodesPerSite(1)
-                        .replicaCount(1)
-                        .shardCount(2)
-                        .maxClockOffset(Duration.ZERO)
-                        .roundTrip(Duration.ofMillis(10))
-                        .nodeSetting("cores", "2")
-                        .nodeSetting("max_warm_up_seconds", "1"));
+        venue = FixVenue.startSmallVenue(directory);
     }
 
     @AfterAll
@@ -242,12 +239,122 @@ class FixGatewayTest {
     }
 
     @Test
-    void aSecondLogonEndsTheFirstConnection() throws Exception {
+    void case1SbASecondLogonDropsOnlyTheNewConnection() throws Exception {
         try (FixClient second =
                 new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD)) {
-            second.expectMessage("35=A");
-            assertThat(dealer.expectMessage("35=5")).contains("another connection");
+            assertThatThrownBy(second::receiveMessage).isInstanceOf(EOFException.class);
         }
+
+        dealer.requestFullResend();
+        dealer.expectMessage("35=8|43=Y|11=offer|150=0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,'',MsgSeqNum too low", "0,141=Y|9999=1|,tag 9999", "-300,141=Y|,SendingTime"})
+    void aRefusedLogonWithTheRightPasswordLeavesTheSessionUntouched(
+            int clockOffsetSeconds, String fields, String expectedCause) throws Exception {
+        String logon = FixText.frameBody("35=A|34=1|49=" + dealerAccount + "|56=MULBERRY|52="
+                + FixText.formatTime(Instant.now().plusSeconds(clockOffsetSeconds)) + "|98=0|108=30|" + fields
+                + PASSWORD_FIELD + "|");
+        assertThat(exchangeUntilClosed(logon)).doesNotContain("35=A");
+        dealer.sendMessage("5", "58=done");
+        dealer.expectMessage("35=5|34=3");
+
+        assertThat(exchangeUntilClosed(logon)).contains("35=5", expectedCause);
+
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=4");
+        dealer.requestFullResend();
+        dealer.expectMessage("35=8|43=Y|11=offer|150=0");
+    }
+
+    @Test
+    void aCancelJustBeforeALogoutReachesTheVenue() throws Exception {
+        dealer.sendRequest("F", "11=cancel|41=offer|54=2|" + bond);
+        dealer.sendMessage("5", "58=done");
+
+        dealer.expectMessage("35=8|150=6");
+    }
+
+    @Test
+    void aRequestThatContradictsItselfOrItsTargetIsRejected() throws Exception {
+        String otherBond = venue.addInstrument();
+        String otherSecurityId = "|48=" + otherBond.substring("55=".length());
+        trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|" + bond + otherSecurityId);
+        assertThat(trader.expectMessage("35=8|150=8")).contains("does not match Symbol");
+
+        for (String fields :
+                List.of("54=1|" + bond, "54=2|" + otherBond, "54=2|37=1|" + bond, "54=2|" + bond + otherSecurityId)) {
+            dealer.sendRequest("F", "11=cancel|41=offer|" + fields);
+            dealer.expectMessage("35=9|11=cancel|39=0|434=1");
+        }
+        dealer.sendRequest("q", "11=mass|530=1|" + bond + otherSecurityId);
+        dealer.expectMessage("35=r|531=0|532=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 100})
+    void anAllOrNonePostingCanBeReduced(int minQuantity) throws Exception {
+        dealer.sendRequest("D", "11=block|54=2|40=2|44=100|38=200|110=200|" + bond);
+        dealer.expectMessage("150=0|110=200");
+
+        dealer.sendRequest("G", "11=reduce|41=block|54=2|40=2|44=100|38=100|110=" + minQuantity + "|" + bond);
+
+        dealer.expectMessage("35=8|150=5|38=100|110=100");
+    }
+
+    @Test
+    void aMassCancelWithARepeatedClOrdIdIsNotCalledUnsupported() throws Exception {
+        dealer.sendRequest("q", "11=offer|530=7");
+
+        assertThat(dealer.expectMessage("35=r|531=0"))
+                .contains("REQUEST_ID_REUSED")
+                .doesNotContain("|532=");
+    }
+
+    @Test
+    void aCancelOvertakesTheSessionsOwnMassStatusReports() throws Exception {
+        int orderCount = 500;
+        int requestCount = 100;
+        for (int index = 1; index < orderCount; index++) {
+            dealer.sendRequest("D", "11=" + index + "|54=2|40=2|44=101|38=3|" + bond);
+        }
+        for (int index = 1; index < orderCount; index++) {
+            dealer.expectMessage("150=0");
+        }
+        for (int index = 0; index < requestCount; index++) {
+            dealer.sendMessage("AF", "584=" + index + "|585=7");
+        }
+        for (int index = 1; index <= orderCount; index++) {
+            dealer.expectMessage("584=0|911=" + orderCount + "|912=" + (index == orderCount ? "Y" : "N"));
+        }
+
+        dealer.sendRequest("F", "11=cancel|41=offer|54=2|" + bond);
+
+        // The dealer reads nothing more, and its socket cannot hold the remaining reports.
+        String bestPrice;
+        do {
+            trader.sendMessage("V", "262=book|263=0|264=1|267=1|269=1|146=1|" + bond);
+            bestPrice = getField(trader.expectMessage("35=W"), 270);
+        } while (bestPrice.equals("99.5"));
+        assertThat(bestPrice).isEqualTo("101");
+    }
+
+    @Test
+    void aQuoteThatIsUnansweredAtACrashIsAnsweredAfterTheNextLogon() throws Exception {
+        applyFault("pause", "a1");
+        dealer.sendMessage("S", "117=quote|1=BOOK|133=99|135=900|" + bond);
+        dealer.sendMessage("H", "11=offer|54=2|" + bond);
+        dealer.expectMessage("150=I");
+        venue.crashAndRestartGateway(0, 0);
+        applyFault("resume", "a1");
+
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
+
+        dealer.expectMessage("35=AI|117=quote|297=0");
+        dealer.sendMessage("S", "117=next|133=98|" + bond);
+        dealer.expectMessage("35=AI|117=next|297=0");
+        venue.buyAtAnyPrice(0, bond, 1);
+        dealer.expectMessage("150=F|11=next|1=BOOK|31=98|151=899");
     }
 
     @ParameterizedTest
@@ -318,10 +425,10 @@ class FixGatewayTest {
         dealer.expectMessage("11=offer|150=F|14=30|151=2970");
     }
 
-    /** A fill from another site takes two steps, so this replay is twice the queue's capacity. */
+    /** A fill from another site takes two steps, so this replay would take more than a connection may hold. */
     @Test
     void aReplayLongerThanTheStepQueueArrivesWholeOnOneConnection() throws Exception {
-        int fillCount = StepQueue.CAPACITY;
+        int fillCount = 200_000;
         dealer.sendRequest("D", "11=large|54=2|40=2|44=99|38=30000000|" + bond);
         dealer.expectMessage("11=large|150=0");
         venue.awaitOffer(1, bond, "99");
@@ -465,5 +572,12 @@ class FixGatewayTest {
 
     private static void applyFault(String kind, String target) throws Exception {
         venue.getCluster().applyFault(Fault.parse(kind, target, ""));
+    }
+
+    private static String exchangeUntilClosed(String message) throws IOException {
+        try (Socket socket = venue.openSocket(0)) {
+            socket.getOutputStream().write(message.getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
     }
 }

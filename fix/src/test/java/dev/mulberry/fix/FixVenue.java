@@ -1,5 +1,7 @@
 package dev.mulberry.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.RequestHandle;
@@ -17,9 +19,11 @@ import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -30,16 +34,14 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import quickfix.DataDictionary;
-import quickfix.Message;
 
 /** A real cluster of three sites, with a FIX gateway at each. */
 final class FixVenue implements AutoCloseable {
-    static final String PASSWORD_FIELD = "554=a-secret-for-the-test-accounts";
+    static final String PASSWORD = "a-secret-for-the-test-accounts";
+    static final String PASSWORD_FIELD = "554=" + PASSWORD;
+    static final String TRUST_STORE_PASSWORD = "changeit";
 
     private static final int MAX_PENDING_ORDER_COUNT = 1000;
-
-    private static DataDictionary dictionary;
 
     private final Path directory;
     private final LocalCluster cluster;
@@ -62,6 +64,9 @@ final class FixVenue implements AutoCloseable {
         trusted.load(null, null);
         trusted.setCertificateEntry(
                 "authority", CertificateAuthority.readCertificate(configuration.getAuthorityCertificateFile()));
+        try (OutputStream file = Files.newOutputStream(getTrustStoreFile())) {
+            trusted.store(file, TRUST_STORE_PASSWORD.toCharArray());
+        }
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(trusted);
         sslContext.init(null, trust.getTrustManagers(), null);
@@ -70,12 +75,25 @@ final class FixVenue implements AutoCloseable {
         }
     }
 
-    static void validateMessage(String message) throws Exception {
-        if (dictionary == null) {
-            dictionary = new DataDictionary("FIX44.xml");
-        }
-        dictionary.validate(new Message(
-                ("8=FIX.4.4|9=0" + message + "10=000|").replace('|', '\u0001'), dictionary, /* validate= */ false));
+    /** Starts three sites of one node each, 10 ms apart. */
+    static FixVenue startSmallVenue(Path directory) throws Exception {
+        return new FixVenue(
+                directory,
+                options -> options.nodesPerSite(1)
+                        .replicaCount(1)
+                        .shardCount(2)
+                        .maxClockOffset(Duration.ZERO)
+                        .roundTrip(Duration.ofMillis(10))
+                        .nodeSetting("cores", "2")
+                        .nodeSetting("max_warm_up_seconds", "1"));
+    }
+
+    Path getTrustStoreFile() {
+        return directory.resolve("trusted.p12");
+    }
+
+    int getPort(int gateway) {
+        return gateways[gateway].getListenAddress().getPort();
     }
 
     LocalCluster getCluster() {
@@ -129,10 +147,23 @@ final class FixVenue implements AutoCloseable {
         }
     }
 
+    /** Buys {@code quantity} in one order at {@code site} through a native session. */
+    void buyAtAnyPrice(int site, String symbolField, long quantity) throws Exception {
+        try (Session session = connectAccount(site, addAccount(AccountRole.TRADER))) {
+            Order order = Order.buy(
+                    session.nextRequestId(), findInstrument(session, symbolField), Prices.parse("1000"), quantity);
+            while (session.getBook(order.instrument(), 1).get().offers().isEmpty()) {
+                Thread.onSpinWait();
+            }
+            assertThat(session.submit(order).getOutcome().get().getFilledQuantity())
+                    .isEqualTo(quantity);
+        }
+    }
+
     String addAccount(AccountRole role) throws Exception {
         String name = "account-" + ++nameCount;
         administration
-                .loadAccounts(List.of(new AccountDefinition(name, role, PASSWORD_FIELD.substring("554=".length()))))
+                .loadAccounts(List.of(new AccountDefinition(name, role, PASSWORD)))
                 .get();
         return name;
     }
@@ -144,7 +175,7 @@ final class FixVenue implements AutoCloseable {
     }
 
     Socket openSocket(int gateway) throws IOException {
-        return openSocketToPort(gateways[gateway].getListenAddress().getPort());
+        return openSocketToPort(getPort(gateway));
     }
 
     Socket openSocketToPort(int port) throws IOException {
@@ -189,9 +220,7 @@ final class FixVenue implements AutoCloseable {
     }
 
     private Session connectAccount(int site, String account) throws Exception {
-        return client.connect(
-                        cluster.getConfiguration().getClientAddresses(site),
-                        SessionOptions.of(account, PASSWORD_FIELD.substring("554=".length())))
+        return client.connect(cluster.getConfiguration().getClientAddresses(site), SessionOptions.of(account, PASSWORD))
                 .get();
     }
 

@@ -2,6 +2,7 @@ package dev.mulberry.fix;
 
 import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 
+import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
 import java.net.Socket;

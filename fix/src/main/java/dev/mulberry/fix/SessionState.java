@@ -1,0 +1,20 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.fix.order.OrderStore;
+import dev.mulberry.fix.order.ReportCursor;
+import dev.mulberry.fix.session.MessageStore;
+import dev.mulberry.fix.session.SessionId;
+import dev.mulberry.fix.store.SessionProperties;
+import dev.mulberry.fix.store.Store;
+
+/** All that the gateway stores for one FIX session. It holds the latest changes, so at most one instance may write. */
+record SessionState(MessageStore messages, OrderStore orders, ReportCursor cursor) {
+    static SessionState readState(Store store, SessionId id) {
+        String session = id.toString();
+        SessionProperties properties = new SessionProperties(store, session);
+        return new SessionState(
+                new MessageStore(store, session, properties),
+                new OrderStore(store, session),
+                new ReportCursor(properties));
+    }
+}

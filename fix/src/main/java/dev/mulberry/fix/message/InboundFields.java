@@ -1,0 +1,143 @@
+package dev.mulberry.fix.message;
+
+import dev.mulberry.client.InstrumentDirectory;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quickfix.FieldMap;
+import quickfix.field.NoQuoteEntries;
+import quickfix.field.NoQuoteSets;
+import quickfix.field.NoRelatedSym;
+import quickfix.field.SecurityID;
+import quickfix.field.Symbol;
+import quickfix.field.SymbolSfx;
+
+/** The body of a client's message, or one entry of a repeating group, read in the venue's terms. */
+public sealed class InboundFields permits InboundMessage {
+    /** The Symbol of a security that is named by its SecurityID alone. */
+    public static final String NO_SYMBOL = "[N/A]";
+
+    /** A country code, a national number such as a CUSIP, and a check digit. */
+    private static final Pattern ISIN = Pattern.compile("[A-Z]{2}([0-9A-Z]{9})[0-9]");
+
+    private final FieldMap fields;
+
+    InboundFields(FieldMap fields) {
+        this.fields = fields;
+    }
+
+    /** Returns the value of {@code tag}, or the empty string, which is never a valid value. */
+    public String getText(int tag) {
+        return fields.getOptionalString(tag).orElse("");
+    }
+
+    public boolean hasField(int tag) {
+        return fields.isSetField(tag);
+    }
+
+    public boolean isFlagSet(int tag) {
+        return getText(tag).equals("Y");
+    }
+
+    /** Returns the value of {@code tag}, or -1 if it is absent, negative or not a 32-bit integer. */
+    public int getUnsignedInt(int tag) {
+        try {
+            return Math.max(-1, Integer.parseInt(getText(tag)));
+        } catch (NumberFormatException e) {
+            return -1;
+        }
+    }
+
+    public List<InboundFields> listEntries(int countTag) {
+        return hasField(countTag)
+                ? fields.getGroups(countTag).stream().map(InboundFields::new).toList()
+                : List.of();
+    }
+
+    /** Returns the name under which the venue is asked for the instrument, or the empty string. */
+    public String getSymbol() {
+        String symbol = getText(Symbol.FIELD);
+        return symbol.isEmpty() || symbol.equals(NO_SYMBOL) ? getText(SecurityID.FIELD) : symbol;
+    }
+
+    /** Adds the symbols of these fields, and of their instrument and quote groups, to {@code symbols}. */
+    public void collectSymbols(Collection<String> symbols) {
+        String symbol = getSymbol();
+        if (!symbol.isEmpty()) {
+            symbols.add(symbol);
+        }
+        for (int countTag : new int[] {NoRelatedSym.FIELD, NoQuoteSets.FIELD, NoQuoteEntries.FIELD}) {
+            listEntries(countTag).forEach(entry -> entry.collectSymbols(symbols));
+        }
+    }
+
+    /** The venue has one name for an instrument, so a SecurityID that differs from it may name another one. */
+    public String parseSymbol() throws RequestRefusal {
+        String symbol = getSymbol();
+        String securityId = getText(SecurityID.FIELD);
+        if (!securityId.isEmpty()
+                && !securityId.equals(symbol)
+                && !isIsinOf(securityId, symbol)
+                && !isIsinOf(symbol, securityId)) {
+            throw new RequestRefusal(
+                    Reason.UNKNOWN_INSTRUMENT,
+                    "SecurityID '" + securityId + "' does not match Symbol '" + symbol + "'");
+        }
+        requireAbsent(SymbolSfx.FIELD);
+        return symbol;
+    }
+
+    public Instrument parseInstrument(InstrumentDirectory directory) throws RequestRefusal {
+        String symbol = parseSymbol();
+        Instrument instrument = directory.findBySymbol(symbol);
+        if (instrument == null) {
+            throw new RequestRefusal(Reason.UNKNOWN_INSTRUMENT, "Symbol '" + symbol + "' was not found");
+        }
+        return instrument;
+    }
+
+    public long parsePrice(int tag, String name) throws RequestRefusal {
+        try {
+            long price = Prices.parse(getText(tag));
+            if (price <= 0) {
+                throw new RequestRefusal(Reason.INVALID_PRICE, name + " must be positive");
+            }
+            return price;
+        } catch (IllegalArgumentException e) {
+            throw new RequestRefusal(Reason.INVALID_PRICE, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public long parseQuantity(int tag, String name) throws RequestRefusal {
+        try {
+            return new BigDecimal(getText(tag)).longValueExact();
+        } catch (NumberFormatException | ArithmeticException e) {
+            throw new RequestRefusal(Reason.INVALID_QUANTITY, name + " '" + getText(tag) + "' is not a 64-bit integer");
+        }
+    }
+
+    public void requireValue(int tag, String rule, String... allowedValues) throws RequestRefusal {
+        if (!Arrays.asList(allowedValues).contains(getText(tag))) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, rule);
+        }
+    }
+
+    public void requireAbsent(int... unsupportedTags) throws RequestRefusal {
+        for (int tag : unsupportedTags) {
+            if (hasField(tag)) {
+                throw new RequestRefusal(Reason.INVALID_ARGUMENT, "tag " + tag + " is not supported");
+            }
+        }
+    }
+
+    private static boolean isIsinOf(String isin, String nationalNumber) {
+        Matcher matcher = ISIN.matcher(isin);
+        return matcher.matches() && nationalNumber.equals(matcher.group(1));
+    }
+}

@@ -1,0 +1,160 @@
+package dev.mulberry.fix.message;
+
+import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import quickfix.ConfigError;
+import quickfix.DataDictionary;
+import quickfix.FieldException;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectDataFormat;
+import quickfix.IncorrectTagValue;
+import quickfix.InvalidMessage;
+import quickfix.Message;
+import quickfix.field.BeginString;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.SendingTime;
+import quickfix.field.SessionRejectReason;
+
+/** A client's message, parsed and checked against the stock FIX 4.4 dictionary by QuickFIX/J. */
+public final class InboundMessage extends InboundFields {
+    /** A parsed field of 10 characters takes about 140 bytes of heap. */
+    private static final int HEAP_BYTES_PER_CHARACTER = 16;
+
+    /** A dictionary fills caches as it is used, without synchronization. */
+    private static final ThreadLocal<DataDictionary> DICTIONARY = ThreadLocal.withInitial(() -> {
+        try {
+            return new DataDictionary("FIX44.xml");
+        } catch (ConfigError e) {
+            throw new IllegalStateException("cannot load FIX44.xml", e);
+        }
+    });
+
+    private final String text;
+    private final Message message;
+    private final InboundFields header;
+    private final String type;
+    private final @Nullable Violation violation;
+    private final @Nullable Instant sendingTime;
+
+    private InboundMessage(String text, Message message, @Nullable Violation violation) {
+        super(message);
+        this.text = text;
+        this.message = message;
+        this.header = new InboundFields(message.getHeader());
+        this.type = header.getText(MsgType.FIELD);
+        this.violation = violation;
+        this.sendingTime = readHeaderTime(message, SendingTime.FIELD);
+    }
+
+    /** Returns null if {@code text} is garbled, as by a tag that is not a number. */
+    public static @Nullable InboundMessage parseMessage(String text) {
+        DataDictionary dictionary = getDictionary();
+        try {
+            Message message = new Message(text, dictionary, /* validate= */ true);
+            Violation violation = findViolation(message, dictionary);
+            if (message.getException() != null) {
+                // Parsing stopped at the violation, possibly before the header fields that a Reject needs.
+                message = new Message(text, dictionary, /* validate= */ false);
+            }
+            return new InboundMessage(text, message, violation);
+        } catch (InvalidMessage | RuntimeException e) {
+            // QuickFIX/J reports some syntax errors, such as a negative data length, with unchecked exceptions.
+            return null;
+        }
+    }
+
+    /** Loads the calling thread's dictionary, which would otherwise delay its first message. */
+    public static void loadDictionary() {
+        var _ = getDictionary();
+    }
+
+    static DataDictionary getDictionary() {
+        return DICTIONARY.get();
+    }
+
+    public String getRawText() {
+        return text;
+    }
+
+    public int estimateHeapBytes() {
+        return text.length() * HEAP_BYTES_PER_CHARACTER;
+    }
+
+    public InboundFields getHeader() {
+        return header;
+    }
+
+    public String getType() {
+        return type;
+    }
+
+    /** Returns MsgSeqNum, or -1. */
+    public int getSequence() {
+        return header.getUnsignedInt(MsgSeqNum.FIELD);
+    }
+
+    /** Returns null if the message passed the dictionary. Only such messages reach the application. */
+    public @Nullable Violation getViolation() {
+        return violation;
+    }
+
+    public @Nullable Instant getSendingTime() {
+        return sendingTime;
+    }
+
+    public @Nullable Instant getOriginalSendingTime() {
+        return readHeaderTime(message, OrigSendingTime.FIELD);
+    }
+
+    public boolean isPossibleRepeat() {
+        return header.isFlagSet(PossDupFlag.FIELD) || header.isFlagSet(PossResend.FIELD);
+    }
+
+    /** Refuses a price that the client resends long after it chose it. Both times come from the client's clock. */
+    public void requireFresh(Duration maxAge) throws RequestRefusal {
+        Instant originalTime = getOriginalSendingTime();
+        Duration age = originalTime == null || sendingTime == null
+                ? Duration.ZERO
+                : Duration.between(originalTime, sendingTime);
+        if (age.compareTo(maxAge) > 0) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "OrigSendingTime is " + age.toSeconds() + " s old, so the price may be stale");
+        }
+    }
+
+    private static @Nullable Violation findViolation(Message message, DataDictionary dictionary) {
+        if (!message.getHeader().getOptionalString(BeginString.FIELD).orElse("").equals(Framing.BEGIN_STRING)) {
+            return Violation.of(SessionRejectReason.VALUE_IS_INCORRECT, BeginString.FIELD);
+        }
+        try {
+            dictionary.validate(message);
+            return null;
+        } catch (FieldException e) {
+            return Violation.of(e.getSessionRejectReason(), e.getField());
+        } catch (IncorrectTagValue e) {
+            return Violation.of(e.getSessionRejectReason(), e.getField());
+        } catch (IncorrectDataFormat e) {
+            return Violation.of(e.getSessionRejectReason(), e.getField());
+        } catch (FieldNotFound e) {
+            return Violation.of(SessionRejectReason.REQUIRED_TAG_MISSING, e.field);
+        }
+    }
+
+    private static @Nullable Instant readHeaderTime(Message message, int tag) {
+        try {
+            return message.getHeader().isSetField(tag)
+                    ? message.getHeader().getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC)
+                    : null;
+        } catch (FieldNotFound | FieldException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.mulberry.fix.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.DeliverToCompID;
+import quickfix.field.DeliverToLocationID;
+import quickfix.field.DeliverToSubID;
+import quickfix.field.MsgType;
+import quickfix.field.OnBehalfOfCompID;
+import quickfix.field.OnBehalfOfLocationID;
+import quickfix.field.OnBehalfOfSubID;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
+import quickfix.field.Text;
+
+/** A FIX message under construction. */
+public final class OutboundMessage {
+    private static final int TYPICAL_BODY_LENGTH = 320;
+
+    private final String type;
+    private final OutboundFields fields = new OutboundFields();
+
+    /** Written last, because a parser would take a later field for part of the group if the group allows that tag. */
+    private @Nullable OutboundFields groups;
+
+    private boolean resendable = true;
+
+    private OutboundMessage(String type) {
+        this.type = type;
+    }
+
+    public static OutboundMessage ofType(String messageType) {
+        return new OutboundMessage(messageType);
+    }
+
+    /** Refuses {@code request} with a BusinessMessageReject. */
+    public static OutboundMessage createBusinessReject(InboundMessage request, int reason, String text) {
+        return ofType(MsgType.BUSINESS_MESSAGE_REJECT)
+                .reverseRoute(request)
+                .set(RefSeqNum.FIELD, request.getSequence())
+                .set(RefMsgType.FIELD, request.getType())
+                .set(BusinessRejectReason.FIELD, reason)
+                .set(Text.FIELD, text);
+    }
+
+    /** Addresses the third party for which {@code request} was sent. These are header fields, so call it first. */
+    public OutboundMessage reverseRoute(InboundMessage request) {
+        InboundFields header = request.getHeader();
+        return set(OnBehalfOfCompID.FIELD, header.getText(DeliverToCompID.FIELD))
+                .set(OnBehalfOfSubID.FIELD, header.getText(DeliverToSubID.FIELD))
+                .set(OnBehalfOfLocationID.FIELD, header.getText(DeliverToLocationID.FIELD))
+                .set(DeliverToCompID.FIELD, header.getText(OnBehalfOfCompID.FIELD))
+                .set(DeliverToSubID.FIELD, header.getText(OnBehalfOfSubID.FIELD))
+                .set(DeliverToLocationID.FIELD, header.getText(OnBehalfOfLocationID.FIELD));
+    }
+
+    /** Sets {@code tag}, unless the text of {@code value} is empty. */
+    public OutboundMessage set(int tag, Object value) {
+        fields.set(tag, value);
+        return this;
+    }
+
+    /** See {@link OutboundFields#setGroup}. */
+    public OutboundMessage setGroup(int countTag, List<OutboundFields> entries) {
+        if (!entries.isEmpty()) {
+            groups = (groups == null ? new OutboundFields() : groups).setGroup(countTag, entries);
+        }
+        return this;
+    }
+
+    public OutboundMessage copyFields(InboundFields source, int... tags) {
+        for (int tag : tags) {
+            set(tag, source.getText(tag));
+        }
+        return this;
+    }
+
+    /** Marks a message that would be stale in a resend. It is not stored, and a gap fill replaces it. */
+    public OutboundMessage excludeFromResends() {
+        resendable = false;
+        return this;
+    }
+
+    public boolean isResendable() {
+        return resendable;
+    }
+
+    /** Returns the whole message. {@code headerFields} follow MsgType, and each ends with a delimiter. */
+    public String formatMessage(String headerFields) {
+        StringBuilder body = new StringBuilder(TYPICAL_BODY_LENGTH)
+                .append("35=")
+                .append(type)
+                .append(Framing.SOH)
+                .append(headerFields);
+        fields.appendFields(body);
+        if (groups != null) {
+            groups.appendFields(body);
+        }
+        return Framing.frameBody(body);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.fix.message.InboundFields;
+import dev.mulberry.fix.message.OutboundFields;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.Account;
+import quickfix.field.NoPartyIDs;
+import quickfix.field.NoPartySubIDs;
+import quickfix.field.PartyID;
+import quickfix.field.PartyIDSource;
+import quickfix.field.PartyRole;
+import quickfix.field.PartySubID;
+import quickfix.field.PartySubIDType;
+
+/** The Account and Parties of an order or quote, which its reports repeat. The venue never sees them. Stored as JSON. */
+record Booking(String account, List<Party> parties) {
+    record Party(String id, String idSource, String role, List<SubId> subIds) {
+        OutboundFields formatEntry() {
+            return new OutboundFields()
+                    .set(PartyID.FIELD, id)
+                    .set(PartyIDSource.FIELD, idSource)
+                    .set(PartyRole.FIELD, role)
+                    .setGroup(
+                            NoPartySubIDs.FIELD,
+                            subIds.stream().map(SubId::formatEntry).toList());
+        }
+    }
+
+    record SubId(String id, String type) {
+        OutboundFields formatEntry() {
+            return new OutboundFields().set(PartySubID.FIELD, id).set(PartySubIDType.FIELD, type);
+        }
+    }
+
+    /** Returns null if {@code message} has neither Account nor Parties. */
+    static @Nullable Booking parseBooking(InboundFields message) {
+        if (!message.hasField(Account.FIELD) && !message.hasField(NoPartyIDs.FIELD)) {
+            return null;
+        }
+        return new Booking(
+                message.getText(Account.FIELD),
+                message.listEntries(NoPartyIDs.FIELD).stream()
+                        .map(Booking::parseParty)
+                        .toList());
+    }
+
+    /** Returns the client's Account, or else the id of its venue account. */
+    static String formatAccount(@Nullable Booking booking, int venueAccountId) {
+        return booking == null || booking.account().isEmpty() ? Integer.toString(venueAccountId) : booking.account();
+    }
+
+    /** Returns the client's parties, followed by the counterparty as the contra firm. */
+    static List<OutboundFields> formatParties(@Nullable Booking booking, @Nullable Integer counterpartyAccountId) {
+        List<OutboundFields> entries = new ArrayList<>();
+        if (booking != null) {
+            booking.parties().forEach(party -> entries.add(party.formatEntry()));
+        }
+        if (counterpartyAccountId != null) {
+            entries.add(new OutboundFields()
+                    .set(PartyID.FIELD, counterpartyAccountId)
+                    .set(PartyIDSource.FIELD, PartyIDSource.PROPRIETARY_CUSTOM_CODE)
+                    .set(PartyRole.FIELD, PartyRole.CONTRA_FIRM));
+        }
+        return entries;
+    }
+
+    private static Party parseParty(InboundFields entry) {
+        return new Party(
+                entry.getText(PartyID.FIELD),
+                entry.getText(PartyIDSource.FIELD),
+                entry.getText(PartyRole.FIELD),
+                entry.listEntries(NoPartySubIDs.FIELD).stream()
+                        .map(subId -> new SubId(subId.getText(PartySubID.FIELD), subId.getText(PartySubIDType.FIELD)))
+                        .toList());
+    }
+}

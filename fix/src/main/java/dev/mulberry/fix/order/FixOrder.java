@@ -1,0 +1,171 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.protocol.Prices;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order or posting as its FIX client knows it. Stored as JSON.
+ *
+ * @param id the OrderID: the venue request id of its first version
+ * @param liveRequestId the id under which the venue holds it; it changes when a trader's order is replaced
+ * @param filledValue the sum of price times quantity over its fills
+ * @param inDoubtQuantity the part of its leaves that lost sites held, and that can never fill
+ * @param termsEventId the event that put its current terms in force, or null before there is one
+ * @param quote null unless it is a side of a quote, whose QuoteID is then its {@code clOrdId}
+ */
+record FixOrder(
+        long id,
+        long liveRequestId,
+        String clOrdId,
+        Terms terms,
+        State state,
+        long filledQuantity,
+        BigDecimal filledValue,
+        long inDoubtQuantity,
+        @Nullable EventId termsEventId,
+        @Nullable Booking booking,
+        @Nullable QuoteSide quote) {
+    /**
+     * @param requestedPrice the price of the last quote, which the venue may not have applied yet
+     * @param withdrawn whether the dealer has replaced or cancelled the quote
+     */
+    record QuoteSide(String entryId, long requestedPrice, boolean withdrawn) {}
+
+    enum State {
+        PENDING_NEW,
+        ACCEPTED,
+        PENDING_REPLACE,
+        PENDING_CANCEL,
+        CANCELLED,
+        REJECTED
+    }
+
+    static FixOrder createPending(long id, String clOrdId, Terms terms, @Nullable Booking booking) {
+        return new FixOrder(id, id, clOrdId, terms, State.PENDING_NEW, 0, BigDecimal.ZERO, 0, null, booking, null);
+    }
+
+    long computeLeavesQuantity() {
+        return state == State.CANCELLED || state == State.REJECTED ? 0 : terms.quantity() - filledQuantity;
+    }
+
+    boolean canFill() {
+        return computeLeavesQuantity() > 0;
+    }
+
+    BigDecimal computeAveragePrice() {
+        return filledQuantity == 0
+                ? BigDecimal.ZERO
+                : filledValue
+                        .divide(BigDecimal.valueOf(filledQuantity), Prices.DECIMALS, RoundingMode.HALF_EVEN)
+                        .stripTrailingZeros();
+    }
+
+    FixOrder withState(State newState) {
+        return new FixOrder(
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                newState,
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                termsEventId,
+                booking,
+                quote);
+    }
+
+    FixOrder withTermsEvent(EventId eventId) {
+        return new FixOrder(
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                getAcceptedState(),
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                eventId,
+                booking,
+                quote);
+    }
+
+    FixOrder withInDoubtQuantity(long quantity) {
+        return new FixOrder(
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                state,
+                filledQuantity,
+                filledValue,
+                quantity,
+                termsEventId,
+                booking,
+                quote);
+    }
+
+    /** Adds a fill, or removes one if {@code quantity} is negative. */
+    FixOrder withFill(long price, long quantity) {
+        BigDecimal value = Prices.toDecimal(price).multiply(BigDecimal.valueOf(quantity));
+        return new FixOrder(
+                id,
+                liveRequestId,
+                clOrdId,
+                terms,
+                getAcceptedState(),
+                filledQuantity + quantity,
+                filledValue.add(value),
+                inDoubtQuantity,
+                termsEventId,
+                booking,
+                quote);
+    }
+
+    FixOrder withReplacement(long newLiveRequestId, String newClOrdId, Terms newTerms) {
+        return new FixOrder(
+                id,
+                newLiveRequestId,
+                newClOrdId,
+                newTerms,
+                state == State.PENDING_REPLACE ? State.ACCEPTED : state,
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                termsEventId,
+                booking,
+                quote);
+    }
+
+    FixOrder withQuote(String quoteId, QuoteSide newQuote) {
+        return new FixOrder(
+                id,
+                liveRequestId,
+                quoteId,
+                terms,
+                state,
+                filledQuantity,
+                filledValue,
+                inDoubtQuantity,
+                termsEventId,
+                booking,
+                newQuote);
+    }
+
+    FixOrder withQuoteWithdrawn() {
+        QuoteSide current = Objects.requireNonNull(quote);
+        return withQuote(clOrdId, new QuoteSide(current.entryId(), current.requestedPrice(), /* withdrawn= */ true));
+    }
+
+    boolean isCurrentQuote() {
+        return quote != null && !quote.withdrawn() && canFill() && state != State.PENDING_CANCEL;
+    }
+
+    private State getAcceptedState() {
+        return state == State.PENDING_NEW ? State.ACCEPTED : state;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to the venue. It is stored before it is sent, so that a resend has the same id. Stored as JSON.
+ *
+ * @param clOrdId empty for a request that the gateway makes by itself
+ * @param site the site to which it was first sent
+ * @param terms null only for a mass cancel of every instrument, and for a quote batch
+ * @param quotes the quote message that it answers, if any
+ */
+record FixRequest(
+        long id,
+        Kind kind,
+        String clOrdId,
+        int site,
+        long orderId,
+        long targetRequestId,
+        @Nullable Terms terms,
+        @Nullable QuoteBatch quotes) {
+    enum Kind {
+        POST,
+        ORDER,
+        AMEND,
+        CANCEL,
+        /** The cancel that starts the replacement of a trader's order. The venue cannot amend an order. */
+        REPLACE,
+        MASS_CANCEL,
+        /** Never sent. It stays open until the requests that its quote message caused are answered. */
+        QUOTE_BATCH
+    }
+
+    FixRequest(
+            long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null);
+    }
+
+    FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
+        return new FixRequest(id, kind, clOrdId, site, orderId, targetRequestId, terms, newQuotes);
+    }
+
+    /** Returns the instrument of a mass cancel, or null for all. */
+    @Nullable
+    Instrument getScope() {
+        return terms == null ? null : terms.instrument();
+    }
+
+    boolean createsOrder() {
+        return kind == Kind.POST || kind == Kind.ORDER;
+    }
+
+    Request toVenueRequest() {
+        if (terms == null) {
+            return MassCancel.ofAllInstruments(id);
+        }
+        Instrument instrument = terms.instrument();
+        return switch (kind) {
+            case POST ->
+                new Post(id, instrument, terms.side(), terms.price(), terms.quantity(), terms.minQuantity(), 0);
+            case ORDER ->
+                new Order(
+                        id,
+                        instrument,
+                        terms.side(),
+                        terms.price(),
+                        terms.quantity(),
+                        terms.minQuantity(),
+                        terms.timeInForce(),
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+            case AMEND -> new Amend(id, instrument, targetRequestId, terms.price(), terms.quantity());
+            case CANCEL, REPLACE -> new Cancel(id, instrument, targetRequestId);
+            case MASS_CANCEL -> new MassCancel(id, instrument);
+            case QUOTE_BATCH -> throw new IllegalStateException("quote batch " + id + " is not a venue request");
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.InstrumentDirectory;
+import dev.mulberry.client.Session;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.protocol.Reason;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The translators of one logged-on connection, between the client's messages and the venue's requests and reports. */
+public final class OrderEntry {
+    private final OrderStore orders;
+    private final VenueRequests venue;
+    private final PendingQuotes pendingQuotes;
+    private final RequestTranslator requests;
+    private final QuoteTranslator quotes;
+    private final ReportTranslator reports;
+
+    public OrderEntry(
+            Session venueSession,
+            InstrumentDirectory directory,
+            OrderStore orders,
+            GroupCommit commit,
+            MemoryBudget.Share memory,
+            Consumer<OutboundMessage> output) {
+        this.orders = orders;
+        this.venue = new VenueRequests(venueSession, orders, commit, memory);
+        this.pendingQuotes = new PendingQuotes(orders, venue, output);
+        this.requests = new RequestTranslator(orders, venue, directory, memory, output);
+        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, output);
+        this.reports = new ReportTranslator(orders, venue, pendingQuotes, output);
+    }
+
+    /** Takes an order, cancel, replace, mass cancel or status request. */
+    public void onOrderMessage(InboundMessage message) {
+        requests.onMessage(message);
+    }
+
+    public void onQuoteMessage(InboundMessage message) {
+        quotes.onMessage(message);
+    }
+
+    public PagedTask reportMassStatus(InboundMessage message) {
+        return requests.reportMassStatus(message);
+    }
+
+    /** Returns whether the venue has acknowledged every request that this connection has sent. */
+    public boolean areRequestsAcknowledged() {
+        return venue.areRequestsAcknowledged();
+    }
+
+    /** Continues what earlier connections left unanswered. No other message or report may be translated meanwhile. */
+    PagedTask resumeRequests(StepQueue reportSteps) {
+        orders.deleteExpiredRows();
+        return venue.resumeOpenRequests(pendingQuotes::trackBatch, amend -> {
+            CompletableFuture<Boolean> executed = venue.queryWasExecuted(amend);
+            reportSteps.addStep(() -> executed, () -> {
+                if (!executed.join()) {
+                    reports.onRejected(amend.id(), Reason.OUTCOME_UNKNOWN, "the replace is too old to resend");
+                }
+            });
+        });
+    }
+
+    ReportTranslator getReports() {
+        return reports;
+    }
+
+    void recordAcknowledgement(long requestId) {
+        venue.recordAcknowledgement(requestId);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.protocol.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.QuoteID;
+import quickfix.field.QuoteResponseLevel;
+
+/**
+ * A Quote, MassQuote or QuoteCancel that awaits its answer. Stored as JSON.
+ *
+ * @param responseLevel the QuoteResponseLevel, or the empty string
+ * @param entries one for each instrument, and none for a cancel of all quotes
+ */
+record QuoteBatch(String messageType, String quoteId, String responseLevel, List<Entry> entries) {
+    /**
+     * @param requestIds the venue requests that carry the entry out
+     * @param orderIds the postings that are its sides once they have run
+     */
+    record Entry(
+            String setId,
+            String entryId,
+            String symbol,
+            List<Long> requestIds,
+            List<Long> orderIds,
+            @Nullable Rejection rejection) {}
+
+    record Rejection(Reason reason, String text) {
+        static Rejection of(RequestRefusal refusal) {
+            return new Rejection(refusal.getReason(), refusal.getText());
+        }
+    }
+
+    static QuoteBatch of(InboundMessage message, List<Entry> entries) {
+        return new QuoteBatch(
+                message.getType(), message.getText(QuoteID.FIELD), message.getText(QuoteResponseLevel.FIELD), entries);
+    }
+
+    QuoteBatch withRejection(int entryIndex, RequestRefusal refusal) {
+        List<Entry> newEntries = new ArrayList<>(entries);
+        Entry entry = entries.get(entryIndex);
+        newEntries.set(
+                entryIndex,
+                new Entry(
+                        entry.setId(),
+                        entry.entryId(),
+                        entry.symbol(),
+                        entry.requestIds(),
+                        entry.orderIds(),
+                        Rejection.of(refusal)));
+        return new QuoteBatch(messageType, quoteId, responseLevel, newEntries);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.fix.store.SessionProperties;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One FIX session's position in the venue's report stream. */
+public final class ReportCursor {
+    private static final String FIRST_LOGON_MILLIS = "first_logon_millis";
+    private static final String RESUME_TOKEN = "resume_token";
+    private static final String REPLAYED_SHARDS = "replayed_shards";
+
+    /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
+    private static final long CLOCK_MARGIN_MILLIS = 121_000;
+
+    /** Where a report stream starts. The shards in {@code replayedShardMask} start at the beginning of their history. */
+    public record ResumePoint(ResumeToken token, long replayedShardMask) {}
+
+    private final SessionProperties properties;
+
+    public ReportCursor(SessionProperties properties) {
+        this.properties = properties;
+    }
+
+    /**
+     * Returns where to resume. A token is saved only now and then: {@link #recordReport} drops what it repeats, and the venue
+     * must be told of the later reports, or it would not announce their loss.
+     */
+    public ResumePoint readResumePoint() {
+        return properties
+                .readText(RESUME_TOKEN)
+                .map(ResumeToken::parse)
+                .map(token -> new ResumePoint(
+                        token.withUnstartedShardsReplayed().withUnconfirmedEvents(listLastReportedEvents()),
+                        ~token.getStartedShardMask()))
+                .orElse(new ResumePoint(ResumeToken.PRESENT, 0));
+    }
+
+    /** Gives a new session a token, so that no later logon starts at the present and skips a fill. */
+    void recordLogon(ResumePoint resumePoint) {
+        if (properties.readText(RESUME_TOKEN).isEmpty()) {
+            saveResumeToken(ResumeToken.PRESENT);
+            properties.writeNumber(FIRST_LOGON_MILLIS, System.currentTimeMillis());
+        }
+        properties.writeNumber(
+                REPLAYED_SHARDS, properties.readNumber(REPLAYED_SHARDS, 0) | resumePoint.replayedShardMask());
+    }
+
+    /**
+     * Returns whether {@code report} is old history. That arrives only if the first connection ended before a shard's start
+     * position was saved. This clock is unchecked, so the margin admits some earlier fills rather than dropping a later one.
+     */
+    boolean precedesFirstLogon(Report report) {
+        return Protocol.hasShard(
+                        properties.readNumber(REPLAYED_SHARDS, 0),
+                        report.eventId().shard())
+                && TimeUnit.NANOSECONDS.toMillis(report.timestamp())
+                        < properties.readNumber(FIRST_LOGON_MILLIS, 0) - CLOCK_MARGIN_MILLIS;
+    }
+
+    void saveResumeToken(ResumeToken token) {
+        properties.writeText(RESUME_TOKEN, token.toString());
+    }
+
+    /** Returns false if {@code report} has been recorded before. */
+    boolean recordReport(Report report) {
+        EventId eventId = report.eventId();
+        if (eventId.position() == LogPosition.START) {
+            return true;
+        }
+        String name = getReportedName(eventId.shard(), eventId.origin());
+        // A drop copy receives two reports of a fill, the maker's last.
+        long rank = 2 * eventId.position() + (report.maker() ? 1 : 0);
+        if (rank <= properties.readNumber(name, 0)) {
+            return false;
+        }
+        properties.writeNumber(name, rank);
+        return true;
+    }
+
+    private List<EventId> listLastReportedEvents() {
+        List<EventId> eventIds = new ArrayList<>();
+        for (int shard = 0; shard < Protocol.MAX_SHARD_COUNT; shard++) {
+            for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+                eventIds.add(new EventId(shard, origin, properties.readNumber(getReportedName(shard, origin), 0) / 2));
+            }
+        }
+        return eventIds;
+    }
+
+    private static String getReportedName(int shard, int origin) {
+        return "reported_" + shard + "_" + origin;
+    }
+}

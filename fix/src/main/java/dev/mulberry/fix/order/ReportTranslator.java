@@ -1,0 +1,369 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.order.FixOrder.State;
+import dev.mulberry.fix.order.FixRequest.Kind;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejReason;
+import quickfix.field.ExecRestatementReason;
+import quickfix.field.ExecType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Text;
+
+/** Applies the venue's reports to one FIX session's orders, and tells the client. Each report arrives here once. */
+final class ReportTranslator {
+    private static final Set<ReportType> TERMS_REPORT_TYPES = Set.of(
+            ReportType.POSTED, ReportType.QUEUED, ReportType.RESTING, ReportType.AMEND_PENDING, ReportType.AMENDED);
+
+    /** A request stays open after these, because they can be lost with their site before its final answer. */
+    private static final Set<ReportType> PENDING_REPORT_TYPES =
+            Set.of(ReportType.AMEND_PENDING, ReportType.CANCEL_PENDING);
+
+    private final OrderStore orders;
+    private final VenueRequests venue;
+    private final PendingQuotes pendingQuotes;
+    private final Consumer<OutboundMessage> output;
+
+    ReportTranslator(
+            OrderStore orders, VenueRequests venue, PendingQuotes pendingQuotes, Consumer<OutboundMessage> output) {
+        this.orders = orders;
+        this.venue = venue;
+        this.pendingQuotes = pendingQuotes;
+        this.output = output;
+    }
+
+    /** Reports every fill, including those of orders that were placed through another session. */
+    void onFill(Report report, Instrument instrument) {
+        FixOrder order = findOrder(report, report.requestId())
+                .map(found -> orders.saveOrder(found.withFill(report.price(), report.quantity())))
+                .orElse(null);
+        if (order != null && !report.maker()) {
+            orders.closeRequest(report.requestId());
+        }
+        Fill fill = new Fill(
+                report.eventId(),
+                report.accountId(),
+                order == null ? report.requestId() : order.id(),
+                order == null ? "" : order.clOrdId(),
+                instrument.symbol(),
+                report.side(),
+                report.price(),
+                report.quantity(),
+                report.timestamp(),
+                report.counterpartyAccountId(),
+                order == null ? null : order.booking());
+        if (venue.getLogon().siteCount() > 1) {
+            orders.getUnconfirmedFills().addFill(fill);
+        }
+        output.accept(Answers.describeFill(fill, order));
+        if (order != null) {
+            cancelIfExhausted(order);
+        }
+    }
+
+    boolean isOwnRequest(long requestId) {
+        return orders.findRequest(requestId).isPresent();
+    }
+
+    void onReport(Report report) {
+        FixOrder order = findOrder(
+                        report, report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
+                .map(found -> TERMS_REPORT_TYPES.contains(report.type()) ? acceptTerms(found, report) : found)
+                .orElse(null);
+        if (order == null) {
+            return;
+        }
+        // A mass cancel, an operator or another session also acts on orders; the client sees that as unsolicited.
+        FixRequest request = orders.findRequest(report.requestId())
+                .filter(found -> found.kind() != Kind.MASS_CANCEL && !venue.wasSettled(found.id()))
+                .orElse(null);
+        boolean pending = PENDING_REPORT_TYPES.contains(report.type());
+        if (request != null && isAnsweredCancel(request)) {
+            if (!pending) {
+                translateReport(report, order, null);
+            }
+        } else if (request == null || pending) {
+            translateReport(report, order, request);
+        } else {
+            orders.closeRequest(request.id());
+            translateReport(report, order, request);
+            venue.takeWithdrawnAmend(request.id()).ifPresent(amend -> rejectRequest(amend, Reason.TARGET_CLOSED, ""));
+        }
+        pendingQuotes.onOrderChanged(order.id());
+    }
+
+    /** The venue can log a final report for each copy of a resent cancel. Only the first one answers the client's request. */
+    private boolean isAnsweredCancel(FixRequest request) {
+        return (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE)
+                && orders.findOpenRequest(request.id()).isEmpty();
+    }
+
+    /** Acknowledges a new order, even if its cancel or replace is already pending. */
+    private FixOrder acceptTerms(FixOrder order, Report report) {
+        FixOrder accepted = orders.saveOrder(order.withTermsEvent(report.eventId()));
+        if (report.requestId() == order.id()
+                && order.quote() == null
+                && order.termsEventId() == null
+                && order.filledQuantity() == 0
+                && order.canFill()) {
+            output.accept(Answers.describeOrder(accepted, ExecType.NEW));
+        }
+        return accepted;
+    }
+
+    private void translateReport(Report report, FixOrder order, @Nullable FixRequest request) {
+        switch (report.type()) {
+            case POSTED, QUEUED, RESTING -> {
+                // Answered by acceptTerms.
+            }
+            case EXPIRED -> {
+                // The gateway may already have cancelled an order that rested at a lost site.
+                if (order.canFill() && report.requestId() == order.liveRequestId()) {
+                    output.accept(changeState(order, State.CANCELLED, ExecType.CANCELED)
+                            .set(Text.FIELD, report.reason()));
+                }
+            }
+            case REJECTED -> {
+                if (request != null) {
+                    rejectRequest(request, report.reason(), "");
+                }
+            }
+            case AMEND_PENDING -> {
+                State state =
+                        request != null && order.state() == State.ACCEPTED ? State.PENDING_REPLACE : order.state();
+                sendAnswer(changeState(order, state, ExecType.PENDING_REPLACE), request, order);
+            }
+            case AMENDED ->
+                reportReplacement(
+                        order,
+                        order.liveRequestId(),
+                        request,
+                        order.terms().withPriceAndQuantity(report.price(), report.quantity()));
+            case CANCEL_PENDING -> onCancelPending(order, request);
+            case CANCELLED -> onCancelled(report, order, request);
+            case IN_DOUBT -> {
+                restateOrder(order, report);
+                cancelIfExhausted(orders.saveOrder(order.withInDoubtQuantity(report.quantity())));
+            }
+            default -> restateOrder(order, report);
+        }
+    }
+
+    void onRejected(long requestId, Reason reason, String detail) {
+        FixRequest request = orders.findOpenRequest(requestId).orElse(null);
+        if (request == null) {
+            // The replayed report stream has answered the copy that an earlier connection sent.
+            return;
+        }
+        boolean mayHaveRun = reason == Reason.OUTCOME_UNKNOWN || venue.wasResent(requestId);
+        if (mayHaveRun && request.createsOrder()) {
+            venue.withdrawOrder(request);
+        } else if (mayHaveRun && request.kind() == Kind.AMEND) {
+            venue.withdrawAmend(request);
+        } else {
+            orders.closeRequest(requestId);
+            rejectRequest(request, mayHaveRun ? Reason.OUTCOME_UNKNOWN : reason, detail);
+        }
+        pendingQuotes.onOrderChanged(request.orderId());
+    }
+
+    /** The request stays open until the last page, so a connection that ends before it leaves the next one to repeat it. */
+    PagedTask onMassCancelAccepted(long requestId) {
+        FixRequest request = orders.findRequest(requestId).orElseThrow();
+        // Reports that lag behind the acceptance can be lost with the site. Only a pending cancel is repeated then.
+        return orders.scanOpenOrders(order -> {
+                    if (order.termsEventId() != null
+                            && order.liveRequestId() < requestId
+                            && order.terms().isInScope(request.getScope())) {
+                        onCancelPending(order, null);
+                    }
+                })
+                .andThen(PagedTask.of(() -> {
+                    orders.closeRequest(requestId);
+                    answerMassCancel(request, null);
+                }));
+    }
+
+    PagedTask onConfirmed(EventId lastConfirmed) {
+        return orders.getUnconfirmedFills()
+                .removeFillsThrough(lastConfirmed, fill -> output.accept(Answers.confirmFill(fill)));
+    }
+
+    /**
+     * Busts the fills that were lost with a site; an order that they had completed is not revived. Cancels the orders that
+     * rested there, and the postings whose reported terms are void, because the other sites would fill them at older ones.
+     */
+    PagedTask onHistoryLost(EventId lastSurvivor) {
+        long incarnationEnd = LogPosition.pack(LogPosition.getIncarnation(lastSurvivor.position()) + 1, 0);
+        long lastValidPosition = venue.isDealer() ? lastSurvivor.position() : LogPosition.START;
+        return orders.getUnconfirmedFills()
+                .removeFillsThrough(
+                        new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), this::bustFill)
+                .andThen(venue.cancelLostOrders(order -> {
+                    EventId event = order.termsEventId();
+                    return event != null
+                            && event.shard() == lastSurvivor.shard()
+                            && event.origin() == lastSurvivor.origin()
+                            && event.position() > lastValidPosition
+                            && event.position() < incarnationEnd;
+                }));
+    }
+
+    private void bustFill(Fill fill) {
+        Optional<FixOrder> corrected = orders.findOrder(fill.orderId())
+                .map(order -> order.canFill() ? order : order.withState(State.CANCELLED))
+                .map(order -> orders.saveOrder(order.withFill(fill.price(), -fill.quantity())));
+        output.accept(Answers.bustFill(fill, corrected.orElse(null)));
+    }
+
+    private void restateOrder(FixOrder order, Report report) {
+        output.accept(Answers.describeOrder(order, ExecType.RESTATED)
+                .set(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER)
+                .set(Text.FIELD, describeRestatement(report)));
+    }
+
+    /** The venue ends a posting without a report once all its leaves are in doubt. A cancel's answer tells the client. */
+    private void cancelIfExhausted(FixOrder order) {
+        if (order.canFill() && order.computeLeavesQuantity() <= order.inDoubtQuantity()) {
+            venue.cancelOrder(order);
+        }
+    }
+
+    private void onCancelPending(FixOrder order, @Nullable FixRequest request) {
+        if (order.canFill()
+                && order.state() != State.PENDING_CANCEL
+                && (request == null || request.kind() != Kind.REPLACE)) {
+            sendAnswer(changeState(order, State.PENDING_CANCEL, ExecType.PENDING_CANCEL), request, order);
+        }
+    }
+
+    private void onCancelled(Report report, FixOrder order, @Nullable FixRequest request) {
+        boolean live = order.canFill() && report.targetRequestId() == order.liveRequestId();
+        boolean replace = request != null && request.kind() == Kind.REPLACE;
+        if (request != null && replace && live && order.state() == State.PENDING_REPLACE) {
+            placeReplacement(order, request);
+            return;
+        }
+        if (live) {
+            // Every fill precedes this report in the stream, so CumQty is exact even if the venue states no total.
+            boolean omitsReason = report.reason() == Reason.NONE || report.reason() == Reason.OUTCOME_UNKNOWN;
+            OutboundMessage answer = changeState(order, State.CANCELLED, ExecType.CANCELED)
+                    .set(Text.FIELD, omitsReason ? "" : report.reason());
+            sendAnswer(answer, replace ? null : request, order);
+        }
+        if (request != null && (replace || !live)) {
+            rejectRequest(request, Reason.TARGET_CLOSED, "");
+        }
+    }
+
+    /** The old order's fills are final now, so the new one asks for exactly what is left of the new total. */
+    private void placeReplacement(FixOrder order, FixRequest request) {
+        Terms terms = Objects.requireNonNull(request.terms());
+        long liveRequestId = terms.quantity() > order.filledQuantity()
+                ? venue.sendRequest(Kind.ORDER, "", order, terms.subtractFills(order.filledQuantity()))
+                : order.liveRequestId();
+        reportReplacement(
+                order,
+                liveRequestId,
+                request,
+                terms.withPriceAndQuantity(terms.price(), Math.max(terms.quantity(), order.filledQuantity())));
+    }
+
+    private void reportReplacement(FixOrder order, long liveRequestId, @Nullable FixRequest request, Terms terms) {
+        // An amend by another session does not end this session's pending replace.
+        FixOrder replaced = orders.saveOrder(
+                request == null
+                        ? order.withReplacement(liveRequestId, order.clOrdId(), terms)
+                                .withState(order.state())
+                        : order.withReplacement(
+                                liveRequestId, order.quote() == null ? request.clOrdId() : order.clOrdId(), terms));
+        sendAnswer(Answers.describeOrder(replaced, ExecType.REPLACED), request, order);
+        cancelIfExhausted(replaced);
+    }
+
+    private void rejectRequest(FixRequest request, Reason reason, String detail) {
+        RequestRefusal refusal = new RequestRefusal(
+                reason == Reason.TARGET_CLOSED ? CxlRejReason.TOO_LATE_TO_CANCEL : RequestRefusal.OTHER,
+                reason,
+                detail);
+        if (request.kind() == Kind.MASS_CANCEL) {
+            answerMassCancel(request, refusal);
+            return;
+        }
+        pendingQuotes.onRequestRejected(request, refusal);
+        FixOrder order = orders.findOrder(request.orderId()).orElse(null);
+        if (!request.createsOrder()) {
+            if (order != null && order.state() == State.PENDING_REPLACE && request.kind() != Kind.CANCEL) {
+                order = orders.saveOrder(order.withState(State.ACCEPTED));
+            }
+            if (!request.clOrdId().isEmpty()) {
+                output.accept(Answers.rejectCancel(request.clOrdId(), order, request.kind() != Kind.CANCEL, refusal));
+            }
+        } else if (order != null && order.canFill() && order.liveRequestId() == request.id()) {
+            OutboundMessage answer = request.id() == order.id()
+                    ? changeState(order, State.REJECTED, ExecType.REJECTED)
+                            .set(OrdRejReason.FIELD, RequestRefusal.OTHER)
+                    : changeState(order, State.CANCELLED, ExecType.CANCELED);
+            if (order.quote() == null) {
+                output.accept(answer.set(Text.FIELD, refusal.getText()));
+            }
+        }
+    }
+
+    private void answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
+        if (request.quotes() != null) {
+            QuoteAnswers.answerBatch(request.quotes(), refusal).ifPresent(output);
+            return;
+        }
+        output.accept(Answers.answerMassCancel(
+                request.clOrdId(), request.terms() == null ? Answers.ALL_ORDERS : Answers.ONE_SECURITY, refusal));
+    }
+
+    private OutboundMessage changeState(FixOrder order, State state, char execType) {
+        return Answers.describeOrder(orders.saveOrder(order.withState(state)), execType);
+    }
+
+    /** Another session of the account may use the same request id on another instrument. */
+    private Optional<FixOrder> findOrder(Report report, long requestId) {
+        return orders.findOrder(requestId)
+                .or(() -> orders.findRequest(requestId).flatMap(request -> orders.findOrder(request.orderId())))
+                .filter(order -> order.terms().instrument().id() == report.instrumentId());
+    }
+
+    /**
+     * Sends {@code answer} as the reply to the client's cancel or replace, if there was one. What a quote message itself did
+     * to a posting is not reported, because that message has one answer.
+     */
+    private void sendAnswer(OutboundMessage answer, @Nullable FixRequest request, FixOrder previous) {
+        FixOrder.QuoteSide quote = previous.quote();
+        if (quote != null && (quote.withdrawn() || (request != null && request.kind() == Kind.AMEND))) {
+            return;
+        }
+        output.accept(
+                request == null || request.clOrdId().isEmpty()
+                        ? answer
+                        : answer.set(ClOrdID.FIELD, request.clOrdId()).set(OrigClOrdID.FIELD, previous.clOrdId()));
+    }
+
+    private static String describeRestatement(Report report) {
+        return report.type() + ": "
+                + (report.type() == ReportType.IN_DOUBT
+                        ? "quantity " + report.quantity()
+                        : "site " + Protocol.formatSite(report.eventId().origin()));
+    }
+}

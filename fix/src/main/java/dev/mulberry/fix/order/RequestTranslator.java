@@ -1,0 +1,210 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.InstrumentDirectory;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.order.FixOrder.State;
+import dev.mulberry.fix.order.FixRequest.Kind;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.Account;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejReason;
+import quickfix.field.ExecType;
+import quickfix.field.LastRptRequested;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.MassStatusReqType;
+import quickfix.field.MsgType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrderID;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Side;
+import quickfix.field.TotNumReports;
+
+/** Turns a client's application messages into venue requests, and answers those that need no venue. */
+final class RequestTranslator {
+    /** Bounds the work of a mass cancel, which must abort them all in one step. */
+    private static final int MAX_PENDING_REPLACE_COUNT = 2048;
+
+    private final OrderStore orders;
+    private final VenueRequests venue;
+    private final InstrumentDirectory directory;
+    private final MemoryBudget.Share memory;
+    private final Consumer<OutboundMessage> output;
+
+    RequestTranslator(
+            OrderStore orders,
+            VenueRequests venue,
+            InstrumentDirectory directory,
+            MemoryBudget.Share memory,
+            Consumer<OutboundMessage> output) {
+        this.orders = orders;
+        this.venue = venue;
+        this.directory = directory;
+        this.memory = memory;
+        this.output = output;
+    }
+
+    void onMessage(InboundMessage message) {
+        try {
+            if (message.getType().equals(MsgType.ORDER_STATUS_REQUEST)) {
+                reportStatus(message);
+            } else {
+                onRequest(message);
+            }
+        } catch (RequestRefusal refusal) {
+            output.accept(describeRefusal(message, refusal));
+        }
+    }
+
+    PagedTask reportMassStatus(InboundMessage message) {
+        try {
+            RequestRefusal noOrders =
+                    new RequestRefusal(OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order is open");
+            return new MassStatus(orders, message.getText(MassStatusReqID.FIELD), memory, output)
+                    .reportOpenOrders(
+                            parseScope(message, MassStatusReqType.FIELD),
+                            () -> output.accept(describeRefusal(message, noOrders)));
+        } catch (RequestRefusal refusal) {
+            return PagedTask.of(() -> output.accept(describeRefusal(message, refusal)));
+        }
+    }
+
+    private void onRequest(InboundMessage message) throws RequestRefusal {
+        String clOrdId = message.getText(ClOrdID.FIELD);
+        if (orders.findRequest(clOrdId).isPresent()) {
+            if (!message.isPossibleRepeat()) {
+                throw new RequestRefusal(
+                        RequestRefusal.DUPLICATE, Reason.REQUEST_ID_REUSED, "ClOrdID has been used before");
+            }
+            orders.findOrder(clOrdId).ifPresent(order -> output.accept(Answers.describeStatus(order)));
+            return;
+        }
+        switch (message.getType()) {
+            case MsgType.ORDER_SINGLE ->
+                venue.sendNewOrder(clOrdId, parseTerms(message, 0), Booking.parseBooking(message));
+            case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> replaceOrder(clOrdId, findTarget(message), message);
+            case MsgType.ORDER_CANCEL_REQUEST -> {
+                FixOrder order = findTarget(message);
+                // A replacement placed after this cancel would escape it.
+                venue.abortReplacement(order);
+                venue.sendRequest(Kind.CANCEL, clOrdId, order, order.terms());
+            }
+            default ->
+                venue.sendMassCancel(clOrdId, parseScope(message, MassCancelRequestType.FIELD), /* quotes= */ null);
+        }
+    }
+
+    private void replaceOrder(String clOrdId, FixOrder order, InboundMessage message) throws RequestRefusal {
+        long postedMinQuantity = venue.isDealer() ? order.terms().minQuantity() : 0;
+        Terms terms = parseTerms(message, postedMinQuantity);
+        // Every minimum from OrderQty up means the same: a posting below its minimum trades only in full.
+        if (venue.isDealer()
+                && Math.min(terms.minQuantity(), terms.quantity()) != Math.min(postedMinQuantity, terms.quantity())) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT, "a posting's MinQty cannot change from " + postedMinQuantity);
+        }
+        message.requireValue(
+                Account.FIELD,
+                "Account cannot change",
+                "",
+                Booking.formatAccount(order.booking(), venue.getLogon().accountId()));
+        if (venue.isDealer()) {
+            venue.sendRequest(Kind.AMEND, clOrdId, order, terms);
+        } else if (order.state() == State.PENDING_REPLACE || order.state() == State.PENDING_CANCEL) {
+            throw new RequestRefusal(
+                    CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
+                    Reason.INVALID_ARGUMENT,
+                    "the order is " + order.state());
+        } else if (orders.countPendingReplaces() >= MAX_PENDING_REPLACE_COUNT) {
+            throw new RequestRefusal(
+                    Reason.OVERLOADED, "the session has " + MAX_PENDING_REPLACE_COUNT + " pending replaces");
+        } else {
+            venue.sendRequest(Kind.REPLACE, clOrdId, orders.saveOrder(order.withState(State.PENDING_REPLACE)), terms);
+        }
+    }
+
+    private void reportStatus(InboundMessage message) throws RequestRefusal {
+        FixOrder order = orders.findOrder(message.getText(ClOrdID.FIELD))
+                .orElseThrow(() -> new RequestRefusal(
+                        OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order has this ClOrdID"));
+        output.accept(Answers.describeStatus(order).copyFields(message, OrdStatusReqID.FIELD));
+    }
+
+    private OutboundMessage describeRefusal(InboundMessage message, RequestRefusal refusal) {
+        String clOrdId = message.getText(ClOrdID.FIELD);
+        return switch (message.getType()) {
+            case MsgType.ORDER_SINGLE ->
+                Answers.rejectOrder(message, orders.findOrder(clOrdId).orElse(null), ExecType.REJECTED, refusal);
+            case MsgType.ORDER_STATUS_REQUEST ->
+                Answers.rejectOrder(message, null, ExecType.ORDER_STATUS, refusal)
+                        .copyFields(message, OrdStatusReqID.FIELD);
+            case MsgType.ORDER_MASS_STATUS_REQUEST ->
+                Answers.rejectOrder(message, null, ExecType.ORDER_STATUS, refusal)
+                        .copyFields(message, MassStatusReqID.FIELD)
+                        .set(TotNumReports.FIELD, 0)
+                        .set(LastRptRequested.FIELD, "Y");
+            case MsgType.ORDER_MASS_CANCEL_REQUEST ->
+                Answers.answerMassCancel(clOrdId, message.getText(MassCancelRequestType.FIELD), refusal);
+            default ->
+                Answers.rejectCancel(
+                                clOrdId,
+                                orders.findOrder(message.getText(OrigClOrdID.FIELD))
+                                        .orElse(null),
+                                message.getType().equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST),
+                                refusal)
+                        .copyFields(message, OrigClOrdID.FIELD);
+        };
+    }
+
+    private FixOrder findTarget(InboundMessage message) throws RequestRefusal {
+        FixOrder order = orders.findOrder(message.getText(OrigClOrdID.FIELD))
+                .orElseThrow(() -> new RequestRefusal(
+                        CxlRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order has this OrigClOrdID"));
+        Terms terms = order.terms();
+        if (!message.parseSymbol().equals(terms.instrument().symbol())
+                || TermsParser.parseSide(message) != terms.side()) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "OrigClOrdID names a " + terms.side() + " of '"
+                            + terms.instrument().symbol() + "', and Symbol and Side cannot change");
+        }
+        message.requireValue(
+                OrderID.FIELD,
+                "OrigClOrdID names the order with OrderID " + order.id(),
+                "",
+                Answers.NO_ORDER_ID,
+                Long.toString(order.id()));
+        if (!order.canFill()) {
+            throw new RequestRefusal(CxlRejReason.TOO_LATE_TO_CANCEL, Reason.TARGET_CLOSED, "");
+        }
+        return order;
+    }
+
+    private Terms parseTerms(InboundMessage message, long postedMinQuantity) throws RequestRefusal {
+        Terms terms = TermsParser.parseTerms(message, directory, postedMinQuantity);
+        if (venue.isDealer() && terms.timeInForce() != TimeInForce.DAY) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "a dealer's TimeInForce must be 0 (day)");
+        }
+        return terms;
+    }
+
+    /** Returns the instrument of a mass request, or null for all. */
+    private @Nullable Instrument parseScope(InboundMessage message, int typeTag) throws RequestRefusal {
+        message.requireValue(
+                typeTag,
+                "the request type must be 1 (one security) or 7 (all orders)",
+                Answers.ONE_SECURITY,
+                Answers.ALL_ORDERS);
+        message.requireValue(Side.FIELD, "a mass request cannot be limited to one Side", "");
+        return message.getText(typeTag).equals(Answers.ALL_ORDERS) ? null : message.parseInstrument(directory);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import org.jspecify.annotations.Nullable;
+
+/** What an order or posting asks for. {@code quantity} is the lifetime total, as OrderQty is. Stored as JSON. */
+record Terms(Instrument instrument, Side side, long price, long quantity, long minQuantity, TimeInForce timeInForce) {
+    Terms withPriceAndQuantity(long newPrice, long newQuantity) {
+        return new Terms(instrument, side, newPrice, newQuantity, minQuantity, timeInForce);
+    }
+
+    /** Returns the terms for what is left after {@code filledQuantity}, which also counts toward the minimum. */
+    Terms subtractFills(long filledQuantity) {
+        return new Terms(
+                instrument,
+                side,
+                price,
+                quantity - filledQuantity,
+                Math.max(0, minQuantity - filledQuantity),
+                timeInForce);
+    }
+
+    /** Returns whether a mass request for {@code scope}, which is null for all instruments, covers these terms. */
+    boolean isInScope(@Nullable Instrument scope) {
+        return scope == null || scope.id() == instrument.id();
+    }
+}

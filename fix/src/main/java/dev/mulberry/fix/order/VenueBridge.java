@@ -1,0 +1,159 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.InstrumentDirectory;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Reason;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The venue side of one FIX connection. The venue session lives only as long as the connection, so the gateway stores no
+ * secret; while a client is away its reports wait in the venue's history. Listener calls arrive on the client library's
+ * thread, and only queue steps.
+ */
+public final class VenueBridge implements SessionListener {
+    public static final String UNAVAILABLE_TEXT =
+            Reason.UNAVAILABLE + ": the venue does not answer; log on again to continue";
+
+    /** What exists only once the client is authenticated. */
+    private record Translators(ReportCursor cursor, OrderEntry orders) {}
+
+    private final InstrumentDirectory directory;
+    private final ReportCursor.ResumePoint resumePoint;
+    private final StepQueue steps;
+
+    private final Consumer<String> logoutAction;
+    private final CompletableFuture<Session> venueSession;
+    private @Nullable Translators translators;
+
+    public VenueBridge(
+            MulberryClient client,
+            List<InetSocketAddress> siteAddresses,
+            SessionOptions options,
+            ReportCursor.ResumePoint resumePoint,
+            StepQueue steps,
+            Consumer<String> logoutAction) {
+
+        this.directory = client.getInstrumentDirectory();
+        this.resumePoint = resumePoint;
+        this.steps = steps;
+        this.logoutAction = logoutAction;
+        this.venueSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
+    }
+
+    /** Returns the logon at the venue, which is what authenticates the FIX client. */
+    public CompletableFuture<Session> getVenueSession() {
+        return venueSession;
+    }
+
+    /** Call once both logons have succeeded. The returned task must end before any message or report is translated. */
+    public PagedTask start(ReportCursor cursor, OrderEntry orders) {
+        translators = new Translators(cursor, orders);
+        cursor.recordLogon(resumePoint);
+        return orders.resumeRequests(steps);
+    }
+
+    /** Shortens the next replay. The token is taken on the listener's thread, so it queues behind the reports it covers. */
+    public void saveResumeToken() {
+        Session session = venueSession.join();
+        session.getExecutor().execute(() -> {
+            ResumeToken token = session.getResumeToken().join();
+            steps.addStep(() -> getCursor().saveResumeToken(token));
+        });
+    }
+
+    public void close() {
+        var _ = venueSession.thenAccept(Session::close);
+    }
+
+    @Override
+    public void onReport(Report report) {
+        if (report.isFill()) {
+            steps.addStep(
+                    () -> venueSession.thenCompose(session -> session.findInstrument(report.instrumentId())),
+                    () -> translateFill(report));
+        } else {
+            steps.addStep(() -> {
+                getOrders().recordAcknowledgement(report.requestId());
+                if (getCursor().recordReport(report)) {
+                    getReports().onReport(report);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void onRepeatedAnswer(Report report) {
+        steps.addStep(() -> getOrders().recordAcknowledgement(report.requestId()));
+    }
+
+    @Override
+    public void onConfirmed(int shard, int origin, long position) {
+        steps.addTask(0, PagedTask.createLazily(() -> getReports().onConfirmed(new EventId(shard, origin, position))));
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        steps.addStep(() -> {
+            getOrders().recordAcknowledgement(request.requestId());
+            getReports().onRejected(request.requestId(), reason, detail);
+        });
+    }
+
+    @Override
+    public void onMassCancelAccepted(Request request) {
+        steps.addTask(0, PagedTask.createLazily(() -> {
+            getOrders().recordAcknowledgement(request.requestId());
+            return getReports().onMassCancelAccepted(request.requestId());
+        }));
+    }
+
+    @Override
+    public void onHistoryLost(EventId lastSurvivor) {
+        steps.addTask(0, PagedTask.createLazily(() -> getReports().onHistoryLost(lastSurvivor)));
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        steps.addStep(() ->
+                logoutAction.accept(cause == null ? Reason.SHUTTING_DOWN.name() : String.valueOf(cause.getMessage())));
+    }
+
+    private void translateFill(Report fill) {
+        getOrders().recordAcknowledgement(fill.requestId());
+        Instrument instrument = directory.findById(fill.instrumentId());
+        if (instrument == null) {
+            logoutAction.accept(UNAVAILABLE_TEXT);
+        } else if (getCursor().recordReport(fill)
+                && (!getCursor().precedesFirstLogon(fill) || getReports().isOwnRequest(fill.requestId()))) {
+            getReports().onFill(fill, instrument);
+        }
+    }
+
+    private ReportTranslator getReports() {
+        return getOrders().getReports();
+    }
+
+    private OrderEntry getOrders() {
+        return Objects.requireNonNull(translators).orders();
+    }
+
+    private ReportCursor getCursor() {
+        return Objects.requireNonNull(translators).cursor();
+    }
+}

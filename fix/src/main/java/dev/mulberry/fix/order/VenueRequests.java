@@ -1,0 +1,239 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.order.FixRequest.Kind;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one FIX session's requests to the venue so that each runs at most once, across any crash. */
+final class VenueRequests {
+    /** After this long, an order that may never have reached the venue is cancelled instead of being placed late. */
+    static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
+
+    /** What a request takes in the client library until the venue acknowledges it. */
+    private static final int REQUEST_HEAP_BYTES = 256;
+
+    private final Session venue;
+    private final OrderStore orders;
+    private final GroupCommit commit;
+    private final MemoryBudget.Share memory;
+    private final Set<Long> unacknowledgedIds = new HashSet<>();
+    private final Set<Long> resentRequestIds = new HashSet<>();
+    private final Set<Long> settledAmendIds = new HashSet<>();
+    private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
+    private long lastRequestId;
+
+    /** Starts above all stored ids, because an earlier connection may have caused a mass cancel. */
+    private long lastMassCancelId;
+
+    VenueRequests(Session venue, OrderStore orders, GroupCommit commit, MemoryBudget.Share memory) {
+        this.venue = venue;
+        this.orders = orders;
+        this.commit = commit;
+        this.memory = memory;
+        this.lastRequestId = orders.getLastRequestId();
+        this.lastMassCancelId = lastRequestId;
+    }
+
+    LogonDetails getLogon() {
+        return venue.getLogon();
+    }
+
+    boolean isDealer() {
+        return getLogon().role() == AccountRole.DEALER;
+    }
+
+    FixOrder sendNewOrder(String clOrdId, Terms terms, @Nullable Booking booking) {
+        long id = allocateRequestId();
+        storeAndSend(new FixRequest(
+                id, isDealer() ? Kind.POST : Kind.ORDER, clOrdId, getLogon().getSite(), id, 0, terms));
+        return orders.saveOrder(FixOrder.createPending(id, clOrdId, terms, booking));
+    }
+
+    /** Sends a request that concerns the existing {@code order}, and returns its id. */
+    long sendRequest(Kind kind, String clOrdId, FixOrder order, Terms terms) {
+        long id = allocateRequestId();
+        storeAndSend(new FixRequest(id, kind, clOrdId, getLogon().getSite(), order.id(), order.liveRequestId(), terms));
+        return id;
+    }
+
+    /** Sends a mass cancel. {@code quotes} is the QuoteCancel to answer, or null for an OrderMassCancelRequest. */
+    void sendMassCancel(String clOrdId, @Nullable Instrument instrument, @Nullable QuoteBatch quotes) {
+        if (!isDealer()) {
+            // A replacement placed after this mass cancel would escape it.
+            orders.listPendingReplaces().stream()
+                    .filter(order -> order.terms().isInScope(instrument))
+                    .forEach(this::abortReplacement);
+        }
+        lastMassCancelId = allocateRequestId();
+        Terms scope = instrument == null ? null : new Terms(instrument, Side.NULL_VAL, 0, 0, 0, TimeInForce.NULL_VAL);
+        storeAndSend(new FixRequest(
+                lastMassCancelId, Kind.MASS_CANCEL, clOrdId, getLogon().getSite(), 0, 0, scope, quotes));
+    }
+
+    boolean followsAllMassCancels(long requestId) {
+        return requestId > lastMassCancelId;
+    }
+
+    FixRequest storeQuoteBatch(String clOrdId, QuoteBatch quotes) {
+        FixRequest batch = new FixRequest(
+                allocateRequestId(), Kind.QUOTE_BATCH, clOrdId, getLogon().getSite(), 0, 0, null, quotes);
+        orders.addRequest(batch);
+        return batch;
+    }
+
+    void recordAcknowledgement(long requestId) {
+        if (unacknowledgedIds.remove(requestId)) {
+            memory.releaseBytes(REQUEST_HEAP_BYTES);
+        }
+    }
+
+    boolean areRequestsAcknowledged() {
+        return unacknowledgedIds.isEmpty();
+    }
+
+    /** Returns a task that continues the requests that an earlier connection left without an answer. */
+    PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> staleAmendHandler) {
+        long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
+        Set<Long> orderIdsWithCancel = new HashSet<>();
+        PagedTask requestScan = orders.scanOpenRequests(request -> {
+            boolean stale = request.id() < oldestResendableId
+                    || request.site() != getLogon().getSite();
+            if (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE) {
+                orderIdsWithCancel.add(request.orderId());
+            }
+            if (request.kind() == Kind.REPLACE) {
+                // Saving the order again makes it one of the store's pending replaces.
+                orders.findOrder(request.orderId()).ifPresent(stale ? this::abortReplacement : orders::saveOrder);
+            }
+            if (request.kind() == Kind.QUOTE_BATCH) {
+                quoteBatchHandler.accept(request);
+            } else if (stale && request.kind() == Kind.AMEND) {
+                staleAmendHandler.accept(request);
+            } else if (stale && request.createsOrder()) {
+                withdrawOrder(request);
+                orderIdsWithCancel.add(request.orderId());
+            } else {
+                resentRequestIds.add(request.id());
+                sendAfterCommit(request);
+            }
+        });
+        // A mass cancel is closed once it is accepted, but its site may have been lost before the others imported it.
+        return requestScan.andThen(orders.scanOpenOrders(order -> {
+            boolean withdrawn = order.quote() != null && order.quote().withdrawn();
+            if ((withdrawn || order.state() == FixOrder.State.PENDING_CANCEL)
+                    && !orderIdsWithCancel.contains(order.id())) {
+                cancelOrder(order);
+            }
+        }));
+    }
+
+    /** Returns a future for whether this site has reports of {@code request}, which the report stream then delivers. */
+    CompletableFuture<Boolean> queryWasExecuted(FixRequest request) {
+        return venue.getRequestStatus(Objects.requireNonNull(request.terms()).instrument(), request.id())
+                .handle((reports, failure) -> failure == null && !reports.isEmpty());
+    }
+
+    /** Cancels {@code order} without a request from the client. */
+    void cancelOrder(FixOrder order) {
+        sendRequest(Kind.CANCEL, "", order, order.terms());
+    }
+
+    /** Turns a trader's replacement that has not been placed yet into a plain cancel. */
+    void abortReplacement(FixOrder order) {
+        if (order.state() == FixOrder.State.PENDING_REPLACE && !isDealer()) {
+            orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL));
+        }
+    }
+
+    /** Returns whether a copy of the request from an earlier connection may have run, whatever this copy's fate. */
+    boolean wasResent(long requestId) {
+        return resentRequestIds.contains(requestId);
+    }
+
+    /** Settles an order whose outcome is unknown: its cancel reports any fills first, and prevents a late start. */
+    void withdrawOrder(FixRequest request) {
+        orders.closeRequest(request.id());
+        orders.findOrder(request.orderId()).ifPresent(this::cancelOrder);
+    }
+
+    /**
+     * Settles an amend whose outcome is unknown, by cancelling its posting. Rejecting it would tell the dealer that the old
+     * terms stand. It stays open meanwhile, so that a restart settles it again.
+     */
+    void withdrawAmend(FixRequest amend) {
+        orders.findOrder(amend.orderId())
+                .ifPresent(order -> withdrawnAmendIdsByCancelId.put(
+                        sendRequest(Kind.CANCEL, "", order, order.terms()), amend.id()));
+    }
+
+    /** Closes and returns the amend that the final cancel {@code cancelId} withdrew, unless the venue has answered it. */
+    Optional<FixRequest> takeWithdrawnAmend(long cancelId) {
+        Optional<FixRequest> amend = Optional.ofNullable(withdrawnAmendIdsByCancelId.remove(cancelId))
+                .flatMap(orders::findOpenRequest);
+        amend.ifPresent(request -> {
+            orders.closeRequest(request.id());
+            settledAmendIds.add(request.id());
+        });
+        return amend;
+    }
+
+    /** Returns whether {@link #takeWithdrawnAmend} has closed the request, which must not be answered again. */
+    boolean wasSettled(long requestId) {
+        return settledAmendIds.contains(requestId);
+    }
+
+    /** Returns a task that cancels the orders whose last report was lost with its site, and settles their pending amends. */
+    PagedTask cancelLostOrders(Predicate<FixOrder> isLost) {
+        return orders.scanOpenOrders(order -> {
+                    if (isLost.test(order)) {
+                        cancelOrder(order);
+                    }
+                })
+                .andThen(orders.scanOpenRequests(request -> {
+                    if (request.kind() == Kind.AMEND
+                            && orders.findOrder(request.orderId())
+                                    .filter(FixOrder::canFill)
+                                    .filter(isLost)
+                                    .isPresent()) {
+                        withdrawAmend(request);
+                    }
+                }));
+    }
+
+    private void storeAndSend(FixRequest request) {
+        orders.addRequest(request);
+        sendAfterCommit(request);
+    }
+
+    private void sendAfterCommit(FixRequest request) {
+        if (unacknowledgedIds.add(request.id())) {
+            memory.chargeBytes(REQUEST_HEAP_BYTES);
+        }
+        commit.deferOutput(() -> venue.send(request.toVenueRequest()));
+    }
+
+    /** The stored id keeps ids rising if the clock was set back during a restart. */
+    private long allocateRequestId() {
+        lastRequestId = Math.max(lastRequestId + 1, venue.nextRequestId());
+        return lastRequestId;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.mulberry.fix.session;
+
+import dev.mulberry.fix.loop.MemoryBudget;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that arrived ahead of a gap in the client's sequence numbers, and the resend that is awaited. */
+final class InboundGap {
+    static final int MAX_MESSAGE_COUNT = 20_000;
+
+    /** Stands for a message that was acted on when it arrived. Only its sequence number remains to be consumed. */
+    static final String PROCESSED = "";
+
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+    private final NavigableMap<Integer, String> textsBySequence = new TreeMap<>();
+    private final MemoryBudget.Share memory;
+    private int lastRequestedSequence;
+    private int stalledSequence;
+    private int stalledSeconds;
+
+    InboundGap(MemoryBudget.Share memory) {
+        this.memory = memory;
+    }
+
+    int getMessageCount() {
+        return textsBySequence.size();
+    }
+
+    void addMessage(int sequence, String text) {
+        if (textsBySequence.putIfAbsent(sequence, text) == null) {
+            memory.chargeBytes(ENTRY_OVERHEAD_BYTES + text.length());
+        }
+    }
+
+    /** Returns whether {@code receivedSequence} needs a ResendRequest, which it does unless one is outstanding. */
+    boolean beginResendRequest(int expectedSequence, int receivedSequence) {
+        if (expectedSequence <= lastRequestedSequence) {
+            return false;
+        }
+        lastRequestedSequence = receivedSequence - 1;
+        return true;
+    }
+
+    /** Removes and returns the message with {@code expectedSequence}. Discards those that a SequenceReset has skipped. */
+    @Nullable
+    String takeMessage(int expectedSequence) {
+        while (!textsBySequence.isEmpty() && textsBySequence.firstKey() <= expectedSequence) {
+            Map.Entry<Integer, String> first = textsBySequence.pollFirstEntry();
+            memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().length());
+            if (first.getKey() == expectedSequence) {
+                return first.getValue();
+            }
+        }
+        return null;
+    }
+
+    /** Counts one second, and returns for how many the gap has stayed at {@code expectedSequence}. */
+    int countStalledSecond(int expectedSequence) {
+        stalledSeconds = textsBySequence.isEmpty() ? 0 : expectedSequence == stalledSequence ? stalledSeconds + 1 : 1;
+        stalledSequence = expectedSequence;
+        return stalledSeconds;
+    }
+
+    void clear() {
+        var _ = takeMessage(Integer.MAX_VALUE);
+        lastRequestedSequence = 0;
+    }
+}

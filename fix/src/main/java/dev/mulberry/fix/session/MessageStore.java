@@ -1,0 +1,94 @@
+package dev.mulberry.fix.session;
+
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.store.MessageBlocks;
+import dev.mulberry.fix.store.RecentRows;
+import dev.mulberry.fix.store.RowKey;
+import dev.mulberry.fix.store.SessionProperties;
+import dev.mulberry.fix.store.Statement;
+import dev.mulberry.fix.store.Store;
+import java.util.List;
+
+/**
+ * One FIX session's sequence numbers and sent messages. A message's key is the number of earlier sequence resets, followed
+ * by 32 bits of MsgSeqNum, so keys only rise and the messages from before a reset can be deleted at any pace.
+ */
+public final class MessageStore {
+    private static final String NEXT_SENDER = "next_sender_sequence";
+    private static final String NEXT_TARGET = "next_target_sequence";
+    private static final String RESET_COUNT = "reset_count";
+
+    private record Row(long key, String text) {}
+
+    private final Store store;
+    private final String session;
+    private final SessionProperties properties;
+    private final RecentRows<Long, Row> recentRows;
+
+    public MessageStore(Store store, String session, SessionProperties properties) {
+        this.store = store;
+        this.session = session;
+        this.properties = properties;
+        this.recentRows = new RecentRows<>(store, Row::key);
+    }
+
+    public int getNextOutboundSequence() {
+        return (int) properties.readNumber(NEXT_SENDER, 1);
+    }
+
+    public int getNextInboundSequence() {
+        return (int) properties.readNumber(NEXT_TARGET, 1);
+    }
+
+    void setNextInboundSequence(int sequence) {
+        properties.writeNumber(NEXT_TARGET, sequence);
+    }
+
+    /** Stores {@code text}, which has the next outbound sequence number. */
+    public void appendMessage(String text) {
+        Row row = new Row(getKey(getNextOutboundSequence()), text);
+        recentRows.putRow(row);
+        store.addWrite(
+                new RowKey(Statement.PUT_MESSAGE, session, row.key()), Statement.PUT_MESSAGE, session, row.key(), text);
+        skipOutboundSequence();
+    }
+
+    /** Uses up the next outbound sequence number for a message that is never resent. */
+    void skipOutboundSequence() {
+        properties.writeNumber(NEXT_SENDER, getNextOutboundSequence() + 1L);
+    }
+
+    /**
+     * Returns a bounded number of stored messages, in order and with none left out, or nothing if there is none from
+     * {@code firstSequence} on. The page can begin before {@code firstSequence}.
+     */
+    public List<String> readMessagePage(int firstSequence) {
+        long firstKey = getKey(firstSequence);
+        List<String> blocks = store.getReader()
+                .queryRows(
+                        row -> row.getString(1),
+                        "SELECT text FROM messages WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1",
+                        session,
+                        firstKey);
+        return blocks.isEmpty()
+                ? recentRows.mergePage(List.of(), firstKey, Long.MAX_VALUE, PagedTask.PAGE_ROW_COUNT).stream()
+                        .map(Row::text)
+                        .toList()
+                : MessageBlocks.splitBlock(blocks.getFirst());
+    }
+
+    public void resetSequences() {
+        properties.writeNumber(NEXT_SENDER, 1);
+        properties.writeNumber(NEXT_TARGET, 1);
+        properties.writeNumber(RESET_COUNT, getResetCount() + 1);
+        store.addCleanup(Statement.DELETE_EARLIER_MESSAGES, session, getKey(0));
+    }
+
+    long getResetCount() {
+        return properties.readNumber(RESET_COUNT, 0);
+    }
+
+    private long getKey(int sequence) {
+        return (getResetCount() << Integer.SIZE) + sequence;
+    }
+}

@@ -1,0 +1,379 @@
+package dev.mulberry.fix.session;
+
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.message.Violation;
+import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.EncryptMethod;
+import quickfix.field.EndSeqNo;
+import quickfix.field.GapFillFlag;
+import quickfix.field.HeartBtInt;
+import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
+import quickfix.field.PossDupFlag;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
+import quickfix.field.RefTagID;
+import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.SessionRejectReason;
+import quickfix.field.TestReqID;
+import quickfix.field.Text;
+
+/**
+ * The FIX 4.4 session protocol for one authenticated connection: sequence numbers, rejects, heartbeats, resends and logout.
+ * It uses no thread and no socket, and every call does bounded work.
+ */
+public final class SessionLayer {
+    /** The connection around the session. */
+    public interface Listener {
+        void writeMessage(String text);
+
+        /** Receives each valid application message once, in sequence. */
+        void onApplicationMessage(InboundMessage message);
+
+        /** Everything before the client's Logout has been received. {@link #confirmLogout} must follow. */
+        void onLogoutRequested();
+
+        void disconnect();
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionLayer.class);
+    private static final double TEST_REQUEST_INTERVAL_COUNT = 1.2;
+    private static final double DISCONNECT_INTERVAL_COUNT = 2.4;
+
+    /** Some engines discard a ResendRequest that arrives during a gap of their own. */
+    private static final int RESEND_REQUEST_REPEAT_SECONDS = 5;
+
+    private static final int LOGOUT_GAP_TIMEOUT_SECONDS = 10;
+    private static final int MAX_LOGGED_EVENTS_PER_SECOND = 10;
+
+    private final SessionId sessionId;
+    private final MessageStore messages;
+    private final InboundGap gap;
+
+    /** Holds the resends in progress, and the new messages behind them. */
+    private final StepQueue outputSteps;
+
+    private final InstantSource clock;
+    private final Listener listener;
+    private int heartbeatSeconds;
+    private int secondsSinceSent;
+    private int secondsSinceReceived;
+    private int loggedEventCount;
+    private boolean testRequestSent;
+
+    /** The MsgSeqNum of a Logout that has not been passed to the listener, or 0. */
+    private int logoutSequence;
+
+    private boolean logoutSent;
+
+    public SessionLayer(
+            SessionId sessionId,
+            MessageStore messages,
+            StepQueue outputSteps,
+            MemoryBudget.Share memory,
+            InstantSource clock,
+            Listener listener) {
+        this.sessionId = sessionId;
+        this.messages = messages;
+        this.gap = new InboundGap(memory);
+        this.outputSteps = outputSteps;
+        this.clock = clock;
+        this.listener = listener;
+    }
+
+    /** Answers a Logon that has passed all checks of {@link LogonRequest}. */
+    public void acceptLogon(LogonRequest logon) {
+        logEvent("logged on with MsgSeqNum " + logon.getSequence() + (logon.resetsSequences() ? " and a reset" : ""));
+        if (logon.resetsSequences()) {
+            messages.resetSequences();
+            gap.clear();
+        }
+        heartbeatSeconds = logon.getHeartbeatSeconds();
+        sendMessage(beginSessionMessage(MsgType.LOGON)
+                .set(EncryptMethod.FIELD, EncryptMethod.NONE_OTHER)
+                .set(HeartBtInt.FIELD, heartbeatSeconds)
+                .set(ResetSeqNumFlag.FIELD, logon.resetsSequences() ? "Y" : ""));
+        if (logon.getSequence() > messages.getNextInboundSequence()) {
+            queueBehindGap(logon.getSequence(), InboundGap.PROCESSED);
+        } else {
+            messages.setNextInboundSequence(logon.getSequence() + 1);
+        }
+    }
+
+    /** Consumes one message. The returned task consumes the queued ones that are in sequence after it, and must run next. */
+    public PagedTask receiveMessage(InboundMessage message) {
+        secondsSinceReceived = 0;
+        testRequestSent = false;
+        String sequencingError = HeaderRules.findSequencingError(message);
+        Violation fatalViolation = HeaderRules.findFatalViolation(message, sessionId, clock.instant());
+        if (sequencingError != null) {
+            logOut(sequencingError);
+        } else if (fatalViolation != null) {
+            if (message.getSequence() == messages.getNextInboundSequence()) {
+                messages.setNextInboundSequence(message.getSequence() + 1);
+            }
+            rejectMessage(message, fatalViolation);
+            logOut(fatalViolation.text());
+        } else if (!logoutSent) {
+            sequenceMessage(message);
+        }
+        return this::processQueuedMessage;
+    }
+
+    /** Gives {@code message} the next sequence number, and transmits it unless the session has ended. */
+    public void sendMessage(OutboundMessage message) {
+        String text = recordMessage(message);
+        if (logoutSent) {
+            return;
+        }
+        if (outputSteps.getQueuedBytes() > 0) {
+            outputSteps.addTask(text.length(), PagedTask.of(() -> writeMessage(text)));
+        } else {
+            writeMessage(text);
+        }
+    }
+
+    /**
+     * Call once a second. Time is counted in calls, so a pause of the gateway or a step of its clock times nobody out.
+     *
+     * @param inputWaiting whether the gateway is behind with the client's messages, which is not the client's silence
+     */
+    public void runTimers(boolean inputWaiting) {
+        if (inputWaiting) {
+            secondsSinceReceived = 0;
+        }
+        loggedEventCount = 0;
+        int stalledSeconds = gap.countStalledSecond(messages.getNextInboundSequence());
+        if (logoutSequence != 0 && stalledSeconds >= LOGOUT_GAP_TIMEOUT_SECONDS) {
+            logOut(describeOpenGap(LOGOUT_GAP_TIMEOUT_SECONDS + " s"));
+            return;
+        }
+        if (stalledSeconds > 0 && stalledSeconds % RESEND_REQUEST_REPEAT_SECONDS == 0) {
+            requestResend();
+        }
+        if (heartbeatSeconds > 0) {
+            runHeartbeatTimers();
+        }
+    }
+
+    /** Answers the client's Logout after any resend in progress, and disconnects. */
+    public void confirmLogout() {
+        if (!logoutSent) {
+            logEvent("logged out");
+            sendMessage(beginSessionMessage(MsgType.LOGOUT));
+            logoutSent = true;
+            outputSteps.addStep(listener::disconnect);
+        }
+    }
+
+    /** Ends the session at once. */
+    public void logOut(String reason) {
+        if (!logoutSent) {
+            logoutSent = true;
+            LOGGER.info("{}: logged out: {}", sessionId, reason);
+            writeMessage(recordMessage(beginSessionMessage(MsgType.LOGOUT).set(Text.FIELD, reason)));
+        }
+        listener.disconnect();
+    }
+
+    private void sequenceMessage(InboundMessage message) {
+        int sequence = message.getSequence();
+        int expectedSequence = messages.getNextInboundSequence();
+        String validType = message.getViolation() == null ? message.getType() : "";
+        if (validType.equals(MsgType.SEQUENCE_RESET) && !message.isFlagSet(GapFillFlag.FIELD)) {
+            advanceInboundSequence(message);
+        } else if (validType.equals(MsgType.LOGON) && !message.getHeader().isFlagSet(PossDupFlag.FIELD)) {
+            receiveRepeatedLogon(new LogonRequest(message, Duration.ZERO));
+        } else if (sequence == expectedSequence) {
+            processMessage(message);
+        } else if (sequence < expectedSequence) {
+            receiveLowSequence(message);
+        } else if (validType.equals(MsgType.RESEND_REQUEST)) {
+            // Served at once, or two sides that both have a gap would wait for each other.
+            startResend(message);
+            queueBehindGap(sequence, InboundGap.PROCESSED);
+        } else if (validType.equals(MsgType.LOGOUT)) {
+            // Kept outside the queue, because the client's gap fill may cover its own Logout.
+            logoutSequence = sequence;
+            queueBehindGap(sequence, InboundGap.PROCESSED);
+        } else {
+            queueBehindGap(sequence, message.getRawText());
+        }
+    }
+
+    /** Within a session, a Logon can only reset the sequence numbers. */
+    private void receiveRepeatedLogon(LogonRequest logon) {
+        if (logon.resetsSequences() && logon.getSequence() == 1 && logon.getHeartbeatSeconds() == heartbeatSeconds) {
+            acceptLogon(logon);
+        } else {
+            logOut(Reason.PROTOCOL_VIOLATION + ": a further Logon needs ResetSeqNumFlag, MsgSeqNum 1 and HeartBtInt "
+                    + heartbeatSeconds);
+        }
+    }
+
+    private void receiveLowSequence(InboundMessage message) {
+        Violation violation = HeaderRules.findMissingOriginalTime(message);
+        if (!message.getHeader().isFlagSet(PossDupFlag.FIELD)) {
+            logOut(HeaderRules.describeLowSequence(messages.getNextInboundSequence(), message.getSequence()));
+        } else if (violation != null) {
+            rejectMessage(message, violation);
+        }
+    }
+
+    private void queueBehindGap(int sequence, String text) {
+        if (gap.getMessageCount() >= InboundGap.MAX_MESSAGE_COUNT) {
+            logOut(describeOpenGap(InboundGap.MAX_MESSAGE_COUNT + " messages"));
+            return;
+        }
+        gap.addMessage(sequence, text);
+        if (gap.beginResendRequest(messages.getNextInboundSequence(), sequence)) {
+            requestResend();
+        }
+    }
+
+    private boolean processQueuedMessage() {
+        if (logoutSent) {
+            return false;
+        }
+        int expectedSequence = messages.getNextInboundSequence();
+        String text = gap.takeMessage(expectedSequence);
+        if (text == null) {
+            if (logoutSequence != 0 && logoutSequence < expectedSequence) {
+                logoutSequence = 0;
+                listener.onLogoutRequested();
+            }
+            return false;
+        }
+        if (text.equals(InboundGap.PROCESSED)) {
+            messages.setNextInboundSequence(expectedSequence + 1);
+        } else {
+            processMessage(Objects.requireNonNull(InboundMessage.parseMessage(text)));
+        }
+        return true;
+    }
+
+    private void processMessage(InboundMessage message) {
+        messages.setNextInboundSequence(message.getSequence() + 1);
+        Violation violation =
+                message.getViolation() != null ? message.getViolation() : HeaderRules.findMissingOriginalTime(message);
+        if (violation != null) {
+            rejectMessage(message, violation);
+            return;
+        }
+        switch (message.getType()) {
+            case MsgType.HEARTBEAT, MsgType.LOGON -> {}
+            case MsgType.TEST_REQUEST ->
+                sendMessage(beginSessionMessage(MsgType.HEARTBEAT).copyFields(message, TestReqID.FIELD));
+            case MsgType.RESEND_REQUEST -> startResend(message);
+            case MsgType.SEQUENCE_RESET -> advanceInboundSequence(message);
+            case MsgType.LOGOUT -> logoutSequence = message.getSequence();
+            case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT ->
+                logEvent("the client rejected message " + message.getUnsignedInt(RefSeqNum.FIELD));
+            default -> listener.onApplicationMessage(message);
+        }
+    }
+
+    private void advanceInboundSequence(InboundMessage sequenceReset) {
+        int newSequence = sequenceReset.getUnsignedInt(NewSeqNo.FIELD);
+        if (newSequence < messages.getNextInboundSequence()) {
+            rejectValue(
+                    sequenceReset, NewSeqNo.FIELD, "NewSeqNo must be at least " + messages.getNextInboundSequence());
+        } else {
+            messages.setNextInboundSequence(newSequence);
+        }
+    }
+
+    private void startResend(InboundMessage request) {
+        int lastSentSequence = messages.getNextOutboundSequence() - 1;
+        int firstSequence = request.getUnsignedInt(BeginSeqNo.FIELD);
+        int endSequence = request.getUnsignedInt(EndSeqNo.FIELD);
+        if (firstSequence < 1 || firstSequence > lastSentSequence) {
+            rejectValue(
+                    request,
+                    BeginSeqNo.FIELD,
+                    "BeginSeqNo must be 1 to " + lastSentSequence + ", the last MsgSeqNum sent");
+        } else if (endSequence != 0 && endSequence < firstSequence) {
+            rejectValue(request, EndSeqNo.FIELD, "EndSeqNo must be 0, or at least BeginSeqNo");
+        } else {
+            int lastSequence = endSequence == 0 ? lastSentSequence : Math.min(endSequence, lastSentSequence);
+            logEvent("resending " + firstSequence + " to " + lastSequence);
+            outputSteps.addTask(
+                    0, new Resend(sessionId, messages, clock, this::writeMessage, firstSequence, lastSequence));
+        }
+    }
+
+    private void requestResend() {
+        logEvent("requesting a resend from " + messages.getNextInboundSequence());
+        sendMessage(beginSessionMessage(MsgType.RESEND_REQUEST)
+                .set(BeginSeqNo.FIELD, messages.getNextInboundSequence())
+                .set(EndSeqNo.FIELD, 0));
+    }
+
+    private void runHeartbeatTimers() {
+        // The first call can follow a message at once, so it does not count against the client.
+        int silentSeconds = secondsSinceReceived++;
+        if (silentSeconds >= DISCONNECT_INTERVAL_COUNT * heartbeatSeconds) {
+            logOut(Reason.HEARTBEAT_TIMEOUT + ": no message for " + silentSeconds + " s");
+        } else if (silentSeconds >= TEST_REQUEST_INTERVAL_COUNT * heartbeatSeconds && !testRequestSent) {
+            testRequestSent = true;
+            sendMessage(beginSessionMessage(MsgType.TEST_REQUEST).set(TestReqID.FIELD, "TEST"));
+        } else if (++secondsSinceSent >= heartbeatSeconds) {
+            sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
+        }
+    }
+
+    private void rejectValue(InboundMessage message, int tag, String rule) {
+        rejectMessage(message, new Violation(SessionRejectReason.VALUE_IS_INCORRECT, tag, rule));
+    }
+
+    private void rejectMessage(InboundMessage message, Violation violation) {
+        logEvent("rejected message " + message.getSequence() + ": " + violation.text());
+        sendMessage(OutboundMessage.ofType(MsgType.REJECT)
+                .reverseRoute(message)
+                .set(RefSeqNum.FIELD, message.getSequence())
+                .set(RefTagID.FIELD, violation.tag())
+                .set(RefMsgType.FIELD, message.getType())
+                .set(SessionRejectReason.FIELD, violation.reason())
+                .set(Text.FIELD, violation.text()));
+    }
+
+    private String recordMessage(OutboundMessage message) {
+        String text = message.formatMessage(sessionId.formatHeader(messages.getNextOutboundSequence(), clock.millis()));
+        if (message.isResendable()) {
+            messages.appendMessage(text);
+        } else {
+            messages.skipOutboundSequence();
+        }
+        return text;
+    }
+
+    private void writeMessage(String text) {
+        secondsSinceSent = 0;
+        listener.writeMessage(text);
+    }
+
+    private String describeOpenGap(String limit) {
+        return Reason.PROTOCOL_VIOLATION + ": MsgSeqNum " + messages.getNextInboundSequence()
+                + " was not resent within " + limit;
+    }
+
+    private void logEvent(String event) {
+        if (loggedEventCount++ < MAX_LOGGED_EVENTS_PER_SECOND) {
+            LOGGER.info("{}: {}", sessionId, event);
+        }
+    }
+
+    private static OutboundMessage beginSessionMessage(String type) {
+        return OutboundMessage.ofType(type).excludeFromResends();
+    }
+}

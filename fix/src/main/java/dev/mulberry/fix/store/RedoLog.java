@@ -1,0 +1,123 @@
+package dev.mulberry.fix.store;
+
+import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.file.LocalFileSystem;
+import dev.mulberry.storage.wal.WalAppender;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * The transactions that the database may not hold yet, in a {@link WriteAheadLog}. One thread appends and syncs.
+ *
+ * <p>A record is a transaction's number and one write: the statement's index and the parameters, each after a type byte. A
+ * record with only the number ends the transaction, and one that lacks it is discarded.
+ */
+final class RedoLog implements AutoCloseable {
+    private static final long SIZE_BYTES = 64L << 20;
+    private static final int GROUP = 0;
+    private static final byte NUMBER = 0;
+    private static final byte TEXT = 1;
+    private static final List<Statement> STATEMENTS = List.of(Statement.values());
+
+    private final ExpandableArrayBuffer record = new ExpandableArrayBuffer();
+    private final WriteAheadLog log;
+    private final WalAppender appender;
+    private long lastReplayedNumber;
+
+    /** Passes the writes of each complete transaction above {@code appliedNumber} to {@code handler}, in order. */
+    RedoLog(Path directory, long appliedNumber, Consumer<Write> handler) throws IOException {
+        lastReplayedNumber = appliedNumber;
+        List<Write> writes = new ArrayList<>();
+        log = WriteAheadLog.open(new LocalFileSystem(directory), SIZE_BYTES, (_, buffer, offset, length) -> {
+            long number = buffer.getLong(offset);
+            if (number <= appliedNumber) {
+                return;
+            }
+            if (number != lastReplayedNumber) {
+                lastReplayedNumber = number;
+                writes.clear();
+            }
+            if (length == Long.BYTES) {
+                writes.forEach(handler);
+            } else {
+                writes.add(decodeWrite(buffer, offset + Long.BYTES, offset + length));
+            }
+        });
+        if (log.wasDamaged()) {
+            log.close();
+            throw new CorruptDataException("the redo log in " + directory + " has lost synced records");
+        }
+        appender = log.createAppender(() -> {});
+    }
+
+    /** Returns the highest transaction number of earlier runs, complete or not. New ones must be above it. */
+    long getLastReplayedNumber() {
+        return lastReplayedNumber;
+    }
+
+    /** Returns the position to {@link #release} once the database holds the transaction. */
+    long appendTransaction(long number, List<Write> writes) {
+        record.putLong(0, number);
+        for (Write write : writes) {
+            appender.append(GROUP, record, 0, encodeWrite(write));
+        }
+        return appender.append(GROUP, record, 0, Long.BYTES);
+    }
+
+    void sync() throws IOException {
+        appender.flush();
+        while (log.writeBatch()) {
+            log.syncBatch();
+        }
+    }
+
+    long getAppendedPosition() {
+        return appender.getAppendedPosition();
+    }
+
+    /** Thread-safe. */
+    void release(long position) {
+        log.release(GROUP, position);
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+    }
+
+    private int encodeWrite(Write write) {
+        int offset = Long.BYTES;
+        record.putByte(offset++, (byte) STATEMENTS.indexOf(write.statement()));
+        for (Object parameter : write.parameters()) {
+            if (parameter instanceof Long number) {
+                record.putByte(offset++, NUMBER);
+                record.putLong(offset, number);
+                offset += Long.BYTES;
+            } else {
+                record.putByte(offset++, TEXT);
+                offset += record.putStringUtf8(offset, (String) parameter);
+            }
+        }
+        return offset;
+    }
+
+    private static Write decodeWrite(DirectBuffer buffer, int startOffset, int endOffset) {
+        List<Object> parameters = new ArrayList<>();
+        for (int offset = startOffset + 1; offset < endOffset; ) {
+            if (buffer.getByte(offset++) == NUMBER) {
+                parameters.add(buffer.getLong(offset));
+                offset += Long.BYTES;
+            } else {
+                parameters.add(buffer.getStringUtf8(offset));
+                offset += Integer.BYTES + buffer.getInt(offset);
+            }
+        }
+        return new Write(new Object(), STATEMENTS.get(buffer.getByte(startOffset)), parameters);
+    }
+}

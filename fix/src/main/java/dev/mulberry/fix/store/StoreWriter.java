@@ -1,0 +1,201 @@
+package dev.mulberry.fix.store;
+
+import dev.mulberry.storage.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes transactions durable, off the event loop. One thread appends them to the {@link RedoLog}, with one disk write for all
+ * that are waiting. Another applies them to the database a few times a second, each row once however often it changed.
+ */
+final class StoreWriter implements AutoCloseable {
+    private static final long APPLY_INTERVAL_MILLIS = 200;
+    private static final int MAX_CLEANUPS_PER_BATCH = 64;
+
+    /** The event loop blocks while the database is this far behind. */
+    private static final int MAX_UNAPPLIED_WRITE_COUNT = 500_000;
+
+    private static final String NO_SESSION = "";
+    private static final String APPLIED_NUMBER = "applied_transaction";
+    private static final String DAMAGE = "redo_log_damage";
+
+    /** Writes that become durable together. {@code durableAction} then runs on the log's thread, in transaction order. */
+    record Transaction(long number, List<Write> writes, Runnable durableAction) {
+        int countPermits() {
+            return Math.min(writes.size(), MAX_UNAPPLIED_WRITE_COUNT);
+        }
+    }
+
+    private record LoggedTransaction(Transaction transaction, long logPosition) {}
+
+    private interface Task {
+        void run() throws IOException;
+    }
+
+    private final BlockingQueue<Transaction> unlogged = new LinkedBlockingQueue<>();
+    private final BlockingQueue<LoggedTransaction> unapplied = new LinkedBlockingQueue<>();
+    private final Semaphore writePermits = new Semaphore(MAX_UNAPPLIED_WRITE_COUNT);
+    private final ExecutorService logThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("fix-log").factory());
+    private final ScheduledExecutorService databaseThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("fix-database").factory());
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final Database database;
+    private final RedoLog log;
+
+    /** Owned by the database thread. */
+    private final SequencedMap<Object, Write> cleanupsByKey = new LinkedHashMap<>();
+
+    private volatile long appliedNumber;
+    private volatile long loggedPosition;
+    private volatile long appliedPosition;
+
+    /** Brings {@code database} up to date with the redo log in {@code directory}. The caller closes the database. */
+    StoreWriter(Path directory, Database database) throws IOException {
+        this.database = database;
+        log = replayLog(directory);
+        commitDatabase(log.getLastReplayedNumber(), 0);
+        var _ = databaseThread.scheduleAtFixedRate(
+                () -> runTask(this::applyTransactions),
+                APPLY_INTERVAL_MILLIS,
+                APPLY_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns a future for the first failure. Nothing is written after it. */
+    CompletableFuture<Throwable> getFailure() {
+        return failure;
+    }
+
+    /** Returns the number of the last transaction that other connections to the database can read. */
+    long getAppliedNumber() {
+        return appliedNumber;
+    }
+
+    /** Returns the size in the redo log of the transactions that the database lacks. */
+    long getUnappliedBytes() {
+        return loggedPosition - appliedPosition;
+    }
+
+    void submitTransaction(Transaction transaction) {
+        writePermits.acquireUninterruptibly(transaction.countPermits());
+        unlogged.add(transaction);
+        logThread.execute(() -> runTask(this::logTransactions));
+    }
+
+    /** Leaves the latest transactions in the redo log, as a crash would. */
+    @Override
+    public void close() throws IOException {
+        logThread.close();
+        databaseThread.close();
+        log.close();
+    }
+
+    /** Opening a damaged log removes the evidence, so the database remembers it for later starts. */
+    private RedoLog replayLog(Path directory) throws IOException {
+        Optional<String> damage = database.readProperty(NO_SESSION, DAMAGE);
+        if (damage.isPresent()) {
+            throw new CorruptDataException(damage.get());
+        }
+        try {
+            long number = database.readProperty(NO_SESSION, APPLIED_NUMBER)
+                    .map(Long::parseLong)
+                    .orElse(0L);
+            return new RedoLog(directory, number, write -> write.applyTo(database));
+        } catch (CorruptDataException e) {
+            commitProperty(DAMAGE, String.valueOf(e.getMessage()));
+            throw e;
+        }
+    }
+
+    private void logTransactions() throws IOException {
+        List<Transaction> transactions = new ArrayList<>();
+        unlogged.drainTo(transactions);
+        List<LoggedTransaction> logged = new ArrayList<>();
+        for (Transaction transaction : transactions) {
+            if (!transaction.writes().isEmpty()) {
+                transaction.writes().replaceAll(Write::serializeRecords);
+                logged.add(new LoggedTransaction(
+                        transaction, log.appendTransaction(transaction.number(), transaction.writes())));
+            }
+        }
+        loggedPosition = log.getAppendedPosition();
+        log.sync();
+        transactions.forEach(transaction -> transaction.durableAction().run());
+        unapplied.addAll(logged);
+    }
+
+    private void applyTransactions() {
+        List<LoggedTransaction> batch = new ArrayList<>();
+        if (unapplied.drainTo(batch) == 0) {
+            if (!cleanupsByKey.isEmpty()) {
+                continueCleanups();
+                database.commit();
+            }
+            return;
+        }
+        Map<Object, Write> writesByRow = new LinkedHashMap<>();
+        batch.forEach(logged -> logged.transaction().writes().forEach(write -> writesByRow.put(write.rowKey(), write)));
+        MessageBlocks messages = new MessageBlocks(database);
+        for (Write write : writesByRow.values()) {
+            if (write.statement() == Statement.PUT_MESSAGE) {
+                messages.addMessage(write);
+            } else if (write.statement().isCleanup()) {
+                cleanupsByKey.put(write.rowKey(), write);
+            } else {
+                write.applyTo(database);
+            }
+        }
+        messages.insertRemainingBlocks();
+        continueCleanups();
+        commitDatabase(batch.getLast().transaction().number(), batch.getLast().logPosition());
+        batch.forEach(logged -> writePermits.release(logged.transaction().countPermits()));
+    }
+
+    /** Runs cleanups in their order until one deletes rows, which bounds what they add to a batch. */
+    private void continueCleanups() {
+        for (int count = 0; count < MAX_CLEANUPS_PER_BATCH && !cleanupsByKey.isEmpty(); count++) {
+            if (cleanupsByKey.firstEntry().getValue().applyTo(database) > 0) {
+                return;
+            }
+            cleanupsByKey.pollFirstEntry();
+        }
+    }
+
+    private void commitDatabase(long number, long logPosition) {
+        commitProperty(APPLIED_NUMBER, Long.toString(number));
+        appliedNumber = number;
+        appliedPosition = logPosition;
+        log.release(logPosition);
+    }
+
+    private void commitProperty(String name, String value) {
+        new Write(name, Statement.PUT_PROPERTY, List.of(NO_SESSION, name, value)).applyTo(database);
+        database.commit();
+    }
+
+    private void runTask(Task task) {
+        try {
+            if (!failure.isDone()) {
+                task.run();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            failure.complete(e);
+            writePermits.release(MAX_UNAPPLIED_WRITE_COUNT);
+        }
+    }
+}

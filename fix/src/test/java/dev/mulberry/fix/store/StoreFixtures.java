@@ -1,0 +1,56 @@
+package dev.mulberry.fix.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.fix.session.MessageStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** Data directories of earlier releases, and other helpers for tests of stored state. */
+public final class StoreFixtures {
+    private StoreFixtures() {}
+
+    public static InputStream openFixture(String name) {
+        return StoreFixtures.class.getResourceAsStream("/dev/mulberry/fix/" + name);
+    }
+
+    /** Returns {@code directory}. */
+    public static Path unpackFixture(String name, Path directory) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(openFixture(name))) {
+            Files.createDirectory(directory.resolve("wal"));
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Files.copy(zip, directory.resolve(entry.getName()));
+            }
+        }
+        return directory;
+    }
+
+    /** Reads the database without replaying the redo log. */
+    public static List<Long> listAppliedOrderIds(Path directory) throws IOException {
+        try (Database database = Database.openForReading(directory.resolve("sessions.db"))) {
+            return database.queryRows(row -> row.getLong(1), "SELECT id FROM orders");
+        }
+    }
+
+    public static void commitAndWait(Store store) {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        store.commitTransaction(() -> durable.complete(true));
+        assertThat(CompletableFuture.anyOf(durable, store.getFailure()).join()).isEqualTo(true);
+    }
+
+    /** Every sequence number must have a stored message. */
+    public static List<String> readAllMessages(MessageStore messages) {
+        List<String> texts = new ArrayList<>();
+        while (texts.addAll(messages.readMessagePage(texts.size() + 1))) {
+            assertThat(texts.size()).isLessThan(messages.getNextOutboundSequence());
+        }
+        return texts;
+    }
+}
