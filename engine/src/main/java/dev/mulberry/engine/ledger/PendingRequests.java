@@ -5,11 +5,14 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
@@ -17,6 +20,8 @@ import java.util.Arrays;
 /**
  * The cancels and amends that have no final answer, keyed by their target. Every site keeps all of them, so that a
  * survivor can answer for a retired site. Only a request's owner reviews it, whenever something it waits for happens.
+ *
+ * <p>At most a reduction and one other request have the key of their target. {@link PendingOverflow} tracks the rest.
  */
 public final class PendingRequests extends RequestRows {
     public static final int KIND_CANCEL = 1;
@@ -30,11 +35,15 @@ public final class PendingRequests extends RequestRows {
     private static final int FLAG_REVIEW_QUEUED = 1 << MAX_SITE_COUNT;
 
     private static final int FLAG_ANSWERED = FLAG_REVIEW_QUEUED << 1;
+    private static final int FLAG_OVERFLOWED = FLAG_ANSWERED << 1;
 
     /** A tombstone's flags hold the set of sites that have logged its target, and of those that certainly have not. */
     private static final int LOGGED_SITES_SHIFT = 8;
 
     private static final int EXCLUDED_SITES_SHIFT = LOGGED_SITES_SHIFT + MAX_SITE_COUNT;
+
+    /** Under earlier rules, all requests of a target share its key, and their order in that chain decides that of events. */
+    private static final int BOUNDED_WORK_RULES_VERSION = 4;
 
     private static final RowLayout LAYOUT = createLayout();
     private static final int KIND = LAYOUT.addInt();
@@ -53,7 +62,13 @@ public final class PendingRequests extends RequestRows {
 
     private final OriginLogs logs;
     private final Transitions transitions;
+    private final Controls controls;
+    private final WorkBudget budget;
     private final int localSite;
+    private final PendingOverflow overflow;
+
+    /** The set of sites whose last acknowledgement may cover requests that are still in {@link #waitQueues}. */
+    private final Scalar unfinishedAcknowledgements;
 
     /** Holds each live request at most once. */
     private final RowQueue reviewQueue;
@@ -61,11 +76,21 @@ public final class PendingRequests extends RequestRows {
     /** By (acknowledging site, origin): rows of (request, index). Each holds a live request at most once. */
     private final RowQueue[] waitQueues = new RowQueue[MAX_SITE_COUNT * MAX_SITE_COUNT];
 
-    PendingRequests(StateStore store, OriginLogs logs, Transitions transitions, int localSite) {
+    PendingRequests(
+            StateStore store,
+            OriginLogs logs,
+            Transitions transitions,
+            Controls controls,
+            WorkBudget budget,
+            int localSite) {
         super(store, "pendingRequests", LAYOUT);
         this.logs = logs;
         this.transitions = transitions;
+        this.controls = controls;
+        this.budget = budget;
         this.localSite = localSite;
+        overflow = new PendingOverflow(store);
+        unfinishedAcknowledgements = store.createScalar("pendingRequests.unfinishedAcknowledgements");
         reviewQueue = new RowQueue(store, "pendingRequests.reviewQueue", 1);
         Arrays.setAll(waitQueues, index -> new RowQueue(store, "pendingRequests.waitQueues" + index, WAIT_WIDTH));
     }
@@ -79,7 +104,7 @@ public final class PendingRequests extends RequestRows {
     }
 
     public long getTargetRequestId(int request) {
-        return getSecondKey(request);
+        return hasOverflowed(request) ? overflow.getTargetRequestId(request) : getSecondKey(request);
     }
 
     public int getPostingSite(int request) {
@@ -158,6 +183,9 @@ public final class PendingRequests extends RequestRows {
 
     /** Has the request reviewed again when any of {@code sites} acknowledges it. */
     public void awaitAcknowledgements(int request, int sites) {
+        if (hasOverflowed(request)) {
+            overflow.addWaitingCancel(request, getPostingSite(request));
+        }
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             if (Sites.contains(sites, site) && !hasFlag(request, Sites.toSet(site))) {
                 setFlag(request, Sites.toSet(site), true);
@@ -174,20 +202,34 @@ public final class PendingRequests extends RequestRows {
         }
     }
 
+    /** Of the overflowed cancels that name one posting, only the oldest is queued. Its final answer queues the next. */
     public void queueReviewsOfTarget(int accountId, long targetRequestId, int instrumentId) {
         for (int request = findFirst(accountId, targetRequestId, instrumentId);
                 request != NO_ROW;
                 request = findNext(request)) {
+            budget.spendRows(1);
             queueReview(request);
+        }
+        int target = overflow.findFirst(accountId, targetRequestId, instrumentId);
+        for (int postingSite = 0; target != NO_ROW && postingSite < PendingOverflow.LISTS_PER_TARGET; postingSite++) {
+            int request = overflow.findOldestWaitingCancel(target, postingSite);
+            if (request != NO_ROW) {
+                budget.spendRows(1);
+                queueReview(request);
+            }
         }
     }
 
     public boolean hasQueuedReview() {
-        return !reviewQueue.isEmpty();
+        return !reviewQueue.isEmpty() || unfinishedAcknowledgements.get() != Sites.EMPTY_SET;
     }
 
-    /** Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since. */
+    /** Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since, or is yet to be found. */
     public int takeQueuedReview() {
+        if (reviewQueue.isEmpty()) {
+            applyAcknowledgement(Integer.numberOfTrailingZeros(unfinishedAcknowledgements.getInt()));
+            return NO_ROW;
+        }
         int request = (int) reviewQueue.removeHead();
         if (!isLive(request) || !hasFlag(request, FLAG_REVIEW_QUEUED)) {
             return NO_ROW;
@@ -197,7 +239,13 @@ public final class PendingRequests extends RequestRows {
     }
 
     int add(int kind, int origin, long index, int owner, Event event) {
-        int request = insertRequest(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+        boolean overflows = controls.getRulesVersion() >= BOUNDED_WORK_RULES_VERSION
+                && kind != KIND_REDUCTION
+                && findFirst(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId()) != NO_ROW;
+        long key = overflows
+                ? PendingOverflow.computeKey(event.getRequestId(), event.getTargetRequestId())
+                : event.getTargetRequestId();
+        int request = insertRequest(event.getAccountId(), key, event.getInstrumentId());
         table.setInt(request, KIND, kind);
         table.setInt(request, POSTING_SITE, event.getInt(EventField.POSTING_SITE));
         table.setInt(request, ORIGIN, origin);
@@ -207,6 +255,10 @@ public final class PendingRequests extends RequestRows {
         table.set(request, REQUEST_ID, event.getRequestId());
         table.set(request, PRICE, event.get(EventField.PRICE));
         table.set(request, QUANTITY, event.get(EventField.QUANTITY));
+        if (overflows) {
+            setFlag(request, FLAG_OVERFLOWED, true);
+            overflow.addRequest(request, event, isTombstone(request));
+        }
         queueReview(request);
         return request;
     }
@@ -222,6 +274,9 @@ public final class PendingRequests extends RequestRows {
                     && getOwner(request) == owner
                     && getForwarder(request) == answer.get(EventField.FORWARDER)
                     && (anyPostingSite || getPostingSite(request) == answer.get(EventField.POSTING_SITE))) {
+                if (hasOverflowed(request)) {
+                    overflow.removeRequest(request, isTombstone(request));
+                }
                 deleteRow(request);
                 // An owner can inherit a copy of its own request, and may have been reviewing the other row.
                 queueReviewsOfTarget(answer.getAccountId(), answer.getTargetRequestId(), answer.getInstrumentId());
@@ -257,17 +312,27 @@ public final class PendingRequests extends RequestRows {
         while (request != NO_ROW && !isTombstone(request)) {
             request = findNext(request);
         }
-        return request != NO_ROW;
+        return request != NO_ROW || overflow.hasTombstone(accountId, requestId, instrumentId);
     }
 
     void clearPrice(int request) {
         table.set(request, PRICE, Protocol.UNCHANGED);
     }
 
+    /** Queues the reviews of a bounded number of the requests that {@code site} has acknowledged. Later steps queue the rest. */
     void applyAcknowledgement(int site) {
+        int remainingCount = controls.getRulesVersion() >= BOUNDED_WORK_RULES_VERSION
+                ? WorkBudget.MAX_ROWS_PER_LOOP
+                : Integer.MAX_VALUE;
+        unfinishedAcknowledgements.set(unfinishedAcknowledgements.get() & ~Sites.toSet(site));
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             RowQueue waits = getWaitQueue(site, origin);
             while (!waits.isEmpty() && waits.get(waits.getHead(), WAIT_INDEX) <= logs.getImportedIndex(site, origin)) {
+                if (remainingCount-- == 0) {
+                    unfinishedAcknowledgements.set(unfinishedAcknowledgements.get() | Sites.toSet(site));
+                    return;
+                }
+                budget.spendRows(1);
                 int request = (int) waits.removeHead();
                 if (isLive(request)) {
                     setFlag(request, Sites.toSet(site), false);
@@ -279,20 +344,36 @@ public final class PendingRequests extends RequestRows {
 
     /** Returns a row of the request that {@code event} names, or {@code NO_ROW}. Several sites may have accepted it. */
     private int findFirstCopy(Event event) {
-        return findCopyFrom(
+        int request = findCopyInChain(
                 findFirst(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId()), event);
+        return request == NO_ROW ? findOverflowedCopy(event) : request;
     }
 
     private int findNextCopy(int request, Event event) {
-        return findCopyFrom(findNext(request), event);
+        int next = findCopyInChain(findNext(request), event);
+        return next == NO_ROW && !hasOverflowed(request) ? findOverflowedCopy(event) : next;
     }
 
-    private int findCopyFrom(int firstRequest, Event event) {
+    private int findOverflowedCopy(Event event) {
+        if (overflow.getCount() == 0) {
+            return NO_ROW;
+        }
+        long key = PendingOverflow.computeKey(event.getRequestId(), event.getTargetRequestId());
+        return findCopyInChain(findFirst(event.getAccountId(), key, event.getInstrumentId()), event);
+    }
+
+    private int findCopyInChain(int firstRequest, Event event) {
         int request = firstRequest;
-        while (request != NO_ROW && getRequestId(request) != event.getRequestId()) {
+        while (request != NO_ROW
+                && (getRequestId(request) != event.getRequestId()
+                        || getTargetRequestId(request) != event.getTargetRequestId())) {
             request = findNext(request);
         }
         return request;
+    }
+
+    private boolean hasOverflowed(int request) {
+        return hasFlag(request, FLAG_OVERFLOWED);
     }
 
     private RowQueue getWaitQueue(int site, int origin) {

@@ -40,6 +40,7 @@ public record ShardState(
         Escrow escrow = new Escrow(store, postings, transitions, site);
         Controls controls = new Controls(store);
         CancelScopes cancelScopes = new CancelScopes(store, clock, logs, membership, site);
+        WorkBudget budget = new WorkBudget();
         return new ShardState(
                 settings,
                 store,
@@ -53,11 +54,11 @@ public record ShardState(
                 transitions,
                 escrow,
                 new Reserves(store, logs, membership, escrow, site),
-                new PendingRequests(store, logs, transitions, site),
+                new PendingRequests(store, logs, transitions, controls, budget, site),
                 new RequestTable(store, clock, logs, membership, controls, settings),
                 new Withdrawals(store, cancelScopes, postings, controls, settings),
                 new RecentTransfers(store, logs, membership),
-                new WorkBudget());
+                budget);
     }
 
     public long getMaxRoundTripNanos() {

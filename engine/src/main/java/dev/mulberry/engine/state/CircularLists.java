@@ -24,6 +24,11 @@ public final class CircularLists {
         return lists.getInt(list, SIZE);
     }
 
+    /** Returns the first row of a non-empty list. */
+    public int getHead(int list) {
+        return lists.getInt(list, HEAD);
+    }
+
     public void append(int list, int row) {
         if (getSize(list) == 0) {
             lists.setInt(list, HEAD, row);
