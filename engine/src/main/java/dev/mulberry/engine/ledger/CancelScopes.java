@@ -105,7 +105,7 @@ public final class CancelScopes extends RequestRows {
         raiseCutoff(scope, origin, logs.getLastTimestamp(origin), origin, requestId);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             if (table.get(scope, EVENT_IDS + site) == requestId) {
-                table.set(scope, getCopyColumn(site, origin), logs.getLastIndex(origin));
+                table.set(scope, getCopyColumn(/* origin= */ site, /* copySite= */ origin), logs.getLastIndex(origin));
             }
         }
     }
