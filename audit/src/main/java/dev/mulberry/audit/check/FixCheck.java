@@ -22,11 +22,18 @@ import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
 import quickfix.field.MsgType;
+import quickfix.field.OfferPx;
+import quickfix.field.OfferSize;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.PartyID;
 import quickfix.field.Price;
+import quickfix.field.QuoteID;
 import quickfix.field.SecondaryExecID;
+import quickfix.field.SecurityID;
 import quickfix.field.Side;
+import quickfix.field.Symbol;
 import quickfix.field.TimeInForce;
 
 /** Checks one FIX session against docs/fix.md, the execution report rules of FIX 4.4 and the final history. */
@@ -45,15 +52,28 @@ final class FixCheck {
 
     void checkSession(List<HistoryEvent> history) {
         checkFills(history, _ -> true, Rule.FIX_FILLS_MATCH_HISTORY, Rule.FIX_FILL_IS_CONFIRMED);
+        checkCounterparties(history);
+        Map<String, List<Fields>> quotesById =
+                groupByTag(session.requests().stream().filter(FixCheck::isQuote), QuoteID.FIELD);
         groupByTag(streamAnswers(MsgType.FIELD, MsgType.EXECUTION_REPORT), OrderID.FIELD)
                 .forEach((orderId, reports) -> {
-                    if (!orderId.equals("NONE")) {
+                    if (!orderId.equals("NONE")
+                            && !quotesById.containsKey(reports.getFirst().getText(ClOrdID.FIELD))) {
                         checkOrder(reports);
                     }
                 });
         Map<String, List<Fields>> answersByClOrdId = groupByTag(session.answers().stream(), ClOrdID.FIELD);
+        Map<String, List<Fields>> answersByQuoteId = groupByTag(session.answers().stream(), QuoteID.FIELD);
         for (Fields request : session.requests()) {
-            checkOutcome(request, answersByClOrdId.getOrDefault(request.getText(ClOrdID.FIELD), List.of()));
+            if (isQuote(request)) {
+                String quoteId = request.getText(QuoteID.FIELD);
+                checkOutcome(request, answersByQuoteId.getOrDefault(quoteId, List.of()));
+                checkQuoteFills(request, answersByClOrdId.getOrDefault(quoteId, List.of()));
+            } else {
+                List<Fields> answers = answersByClOrdId.getOrDefault(request.getText(ClOrdID.FIELD), List.of());
+                checkOutcome(request, answers);
+                checkContradiction(request, answers);
+            }
         }
     }
 
@@ -90,6 +110,55 @@ final class FixCheck {
                 historyRule,
                 unreportedTrades.isEmpty(),
                 () -> "account " + session.accountId() + " missed " + unreportedTrades);
+    }
+
+    private void checkCounterparties(List<HistoryEvent> history) {
+        Map<String, List<Fields>> fillsById =
+                groupByTag(streamAnswers(ExecType.FIELD, ExecType.TRADE), SecondaryExecID.FIELD);
+        for (HistoryEvent event : history) {
+            int counterpartyId =
+                    event.accountId() == session.accountId() ? event.postingAccountId() : event.accountId();
+            for (Fields fill : fillsById.getOrDefault(event.eventId().toString(), List.of())) {
+                findings.verifyRule(
+                        Rule.FIX_FILL_NAMES_COUNTERPARTY,
+                        fill.hasValue(PartyID.FIELD, counterpartyId),
+                        () -> fill + " reports " + event);
+            }
+        }
+    }
+
+    private void checkQuoteFills(Fields quote, List<Fields> reports) {
+        long filledQuantity = 0;
+        for (Fields report : reports) {
+            if (report.hasValue(ExecType.FIELD, ExecType.TRADE_CANCEL)) {
+                filledQuantity -= report.getNumber(LastQty.FIELD);
+            } else if (report.hasValue(ExecType.FIELD, ExecType.TRADE)) {
+                filledQuantity += report.getNumber(LastQty.FIELD);
+                findings.verifyRule(
+                        Rule.FIX_QUOTE_FILLS_WITHIN_TERMS,
+                        filledQuantity <= quote.getNumber(OfferSize.FIELD)
+                                && report.hasValue(LastPx.FIELD, quote.getText(OfferPx.FIELD)),
+                        () -> quote + " got " + reports);
+            }
+        }
+    }
+
+    private void checkContradiction(Fields request, List<Fields> answers) {
+        String securityId = request.getText(SecurityID.FIELD);
+        String targetId = request.getText(OrigClOrdID.FIELD);
+        boolean contradictsTarget = !targetId.isEmpty()
+                && requestsByClOrdId.getOrDefault(targetId, List.of()).stream()
+                        .anyMatch(target -> !target.hasValue(Side.FIELD, request.getText(Side.FIELD)));
+        if (contradictsTarget || !(securityId.isEmpty() || request.hasValue(Symbol.FIELD, securityId))) {
+            findings.verifyRule(
+                    Rule.FIX_CONTRADICTION_IS_REJECTED,
+                    countOutcomes(answers, ExecType.REJECTED) == answers.size(),
+                    () -> request + " got " + answers);
+        }
+    }
+
+    private static boolean isQuote(Fields request) {
+        return request.hasValue(MsgType.FIELD, MsgType.QUOTE);
     }
 
     private void checkOrder(List<Fields> reports) {

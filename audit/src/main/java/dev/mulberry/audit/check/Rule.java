@@ -96,6 +96,12 @@ public enum Rule {
     FIX_ORDER_IS_CONSISTENT("fix"),
     /** A ClOrdID names one order and has one outcome, and the final mass cancel leaves no order open. */
     FIX_REQUEST_HAS_ONE_OUTCOME("fix"),
+    /** A request whose SecurityID contradicts its Symbol, or whose Side contradicts its target, is rejected. */
+    FIX_CONTRADICTION_IS_REJECTED("fix"),
+    /** A FIX fill names the other account of that fill in the history as the contra firm. */
+    FIX_FILL_NAMES_COUNTERPARTY("fix"),
+    /** A quote fills only at its price, and for at most its size. */
+    FIX_QUOTE_FILLS_WITHIN_TERMS("fix"),
     /** A drop copy receives each fill of its account once, from any site, and then one confirmation or bust. */
     DROP_COPY_MATCHES_HISTORY("fix"),
 

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
+import quickfix.InvalidMessage;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
 import quickfix.MessageUtils;
@@ -31,6 +32,8 @@ import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.field.MsgType;
+import quickfix.field.NoPartyIDs;
+import quickfix.field.PartyID;
 import quickfix.field.Password;
 import quickfix.field.TransactTime;
 
@@ -94,6 +97,21 @@ final class FixInitiator extends ApplicationAdapter {
         session.send(message);
     }
 
+    /** Asks for a sequence reset with the right password and a stale SendingTime, which must not affect the session. */
+    void sendInvalidLogon(FixGatewayProcess gateway) throws InvalidMessage {
+        String logon = "8=FIX.4.4|9=0|35=A|34=1|49=" + session.getSessionID().getSenderCompID()
+                + "|52=20000101-00:00:00|56=MULBERRY|98=0|108=30|141=Y|554=" + secret + "|10=000|";
+        try (Socket socket = gateway.openSocket()) {
+            socket.getOutputStream()
+                    .write(new Message(logon.replace('|', '\u0001'), /* validate= */ false)
+                            .toString()
+                            .getBytes(ISO_8859_1));
+            var _ = socket.getInputStream().readAllBytes();
+        } catch (IOException e) {
+            LOG.debug("The gateway is restarting", e);
+        }
+    }
+
     boolean isLoggedOn() {
         return session.isLoggedOn();
     }
@@ -119,6 +137,9 @@ final class FixInitiator extends ApplicationAdapter {
         message.iterator()
                 .forEachRemaining(field ->
                         valuesByTag.put(field.getTag(), field.getObject().toString()));
+        message.getGroups(NoPartyIDs.FIELD)
+                .forEach(party -> valuesByTag.put(
+                        PartyID.FIELD, party.getOptionalString(PartyID.FIELD).orElseThrow()));
         answers.add(new Fields(valuesByTag));
     }
 

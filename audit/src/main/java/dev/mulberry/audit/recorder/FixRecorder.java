@@ -25,6 +25,7 @@ import quickfix.SessionID;
 public final class FixRecorder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixRecorder.class);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
+    private static final Duration INVALID_LOGON_INTERVAL = Duration.ofSeconds(2);
 
     private record Party(FixInitiator initiator, FixRequestGenerator generator) {}
 
@@ -76,6 +77,13 @@ public final class FixRecorder implements AutoCloseable {
                 while (System.nanoTime() - deadlineNanos < 0) {
                     party.initiator().sendRequest(party.generator().drawRequest());
                     Thread.sleep(REQUEST_INTERVAL);
+                }
+                return party;
+            }));
+            loadTasks.add(executor.submit(() -> {
+                while (System.nanoTime() - deadlineNanos < 0) {
+                    party.initiator().sendInvalidLogon(gateway);
+                    Thread.sleep(INVALID_LOGON_INTERVAL);
                 }
                 return party;
             }));

@@ -10,10 +10,14 @@ import java.util.random.RandomGenerator;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MsgType;
+import quickfix.field.OfferPx;
+import quickfix.field.OfferSize;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
+import quickfix.field.QuoteID;
+import quickfix.field.SecurityID;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.TimeInForce;
@@ -35,6 +39,10 @@ final class FixRequestGenerator {
     }
 
     Fields drawRequest() {
+        if (dealer && random.nextInt(10) == 0) {
+            return drawQuote();
+        }
+
         int percent = dayOrderIds.isEmpty() ? 0 : random.nextInt(100);
         String type = percent < (dealer ? 40 : 80)
                 ? MsgType.ORDER_SINGLE
@@ -50,6 +58,12 @@ final class FixRequestGenerator {
         if (!type.equals(MsgType.ORDER_CANCEL_REQUEST)) {
             drawTerms(values, dealer || !type.equals(MsgType.ORDER_SINGLE) || random.nextInt(4) == 0);
         }
+        if (random.nextInt(100) == 0) {
+            values.put(SecurityID.FIELD, "OTHER");
+        }
+        if (type.equals(MsgType.ORDER_CANCEL_REQUEST) && random.nextInt(20) == 0) {
+            values.put(Side.FIELD, String.valueOf(dealer ? Side.BUY : Side.SELL));
+        }
         return new Fields(values);
     }
 
@@ -57,6 +71,21 @@ final class FixRequestGenerator {
         Map<Integer, String> values = beginRequest(MsgType.ORDER_MASS_CANCEL_REQUEST);
         values.put(MassCancelRequestType.FIELD, String.valueOf(MassCancelRequestType.CANCEL_ALL_ORDERS));
         return new Fields(values);
+    }
+
+    /** Its price is often the best, so that it trades before the next quote replaces it. */
+    private Fields drawQuote() {
+        return new Fields(Map.of(
+                MsgType.FIELD,
+                MsgType.QUOTE,
+                QuoteID.FIELD,
+                Integer.toString(++lastClOrdId),
+                Symbol.FIELD,
+                symbol,
+                OfferPx.FIELD,
+                Integer.toString(random.nextInt(97, 99)),
+                OfferSize.FIELD,
+                Integer.toString(random.nextInt(1, 50))));
     }
 
     private Map<Integer, String> beginRequest(String type) {

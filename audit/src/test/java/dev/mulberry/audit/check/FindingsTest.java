@@ -309,6 +309,9 @@ class FindingsTest {
             case FIX_FILL_IS_CONFIRMED -> () -> builder.fix.replaceText("35=AE|17=x", "35=AE|17=y");
             case FIX_ORDER_IS_CONSISTENT -> () -> builder.fix.replaceText("14=4|151=0", "14=5|151=0");
             case FIX_REQUEST_HAS_ONE_OUTCOME -> () -> builder.fix.answers.add("35=9|11=2");
+            case FIX_CONTRADICTION_IS_REJECTED -> () -> builder.fix.requests.set(2, "35=F|11=3|41=2|54=2");
+            case FIX_FILL_NAMES_COUNTERPARTY -> () -> builder.fix.replaceText("448=2", "448=1");
+            case FIX_QUOTE_FILLS_WITHIN_TERMS -> () -> builder.fix.convertToQuote(3);
             case DROP_COPY_MATCHES_HISTORY -> builder.fix.copies::removeFirst;
             case FILL_FOLLOWS_PRIORITY -> () -> fillSecondPostingFirst(RecordBuilder.PRICE);
             case FILL_IS_AT_POSTED_PRICE ->

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 
 /** The valid record of a FIX order that is partly filled, replaced and cancelled. Tests then edit its messages. */
 final class FixRecordBuilder {
-    private static final List<String> REQUESTS =
-            List.of("35=D|11=1|54=1|38=10|44=100", "35=G|11=2|54=1|38=8|44=99", "35=F|11=3");
+    final List<String> requests =
+            new ArrayList<>(List.of("35=D|11=1|54=1|38=10|44=100", "35=G|11=2|54=1|38=8|44=99", "35=F|11=3"));
 
     final List<HistoryEvent> history = new ArrayList<>(List.of(new HistoryEvent(
             new EventId(0, 0, 7),
@@ -29,7 +29,7 @@ final class FixRecordBuilder {
             RecordBuilder.createBookFields(0, 0),
             0)));
     final List<String> answers = new ArrayList<>(List.of(
-            "35=8|150=F|11=1|37=1|38=10|14=4|151=6|17=x|527=a0-0-7|31=100|32=4",
+            "35=8|150=F|11=1|37=1|38=10|14=4|151=6|17=x|527=a0-0-7|31=100|32=4|448=2",
             "35=AE|17=x",
             "35=8|150=5|11=2|37=1|38=8|14=4|151=4",
             "35=8|150=4|11=3|37=1|38=8|14=4|151=0"));
@@ -41,13 +41,21 @@ final class FixRecordBuilder {
         answers.replaceAll(answer -> answer.replace(text, replacement));
     }
 
+    /** Makes the fill that of a quote for {@code size}. */
+    void convertToQuote(int size) {
+        requests.clear();
+        requests.add("35=S|117=1|133=100|135=" + size);
+        answers.subList(2, answers.size()).clear();
+        answers.add("35=AI|117=1");
+    }
+
     void bustFill() {
         answers.remove("35=AE|17=x");
         answers.add("35=8|150=H|11=2|37=1|38=8|14=0|151=0|19=x|32=4");
     }
 
     void checkRecord(Findings findings) {
-        findings.checkFixSession(new FixLog(1, parseMessages(REQUESTS), parseMessages(answers)), history);
+        findings.checkFixSession(new FixLog(1, parseMessages(requests), parseMessages(answers)), history);
         findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies)), 0, copiedHistory);
     }
 
