@@ -3,11 +3,13 @@ package dev.mulberry.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.AccountRole;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -15,88 +17,108 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures one gateway in front of three sites of one node each: open loop, from each order's intended send time to its
- * fill. It is not part of the test suite; docs/fix.md has the command.
+ * Measures gateway processes in front of three sites of one node each: open loop, from each order's intended send time to its
+ * fill. It needs Linux and is not part of the test suite; docs/fix.md has the command.
  */
 class FixGatewayBenchmark {
     private static final int SESSION_COUNT = 8;
-    private static final int STEP_SECONDS = 3;
+    private static final int GATEWAY_COUNT = Integer.getInteger("gateways", 1);
+    private static final int STEP_SECONDS = Integer.getInteger("seconds", 8);
+    private static final String ORDER_RATES = System.getProperty("rates", "1000,20000,20000,20000");
+    private static final int[] WARM_UP_RATES = {2_000, 6_000, 12_000, 20_000, 20_000};
+    private static final int WARM_UP_STEP_SECONDS = 4;
+    private static final long MICROS_PER_CLOCK_TICK = 10_000;
 
-    /** The first three steps warm up the gateway. */
-    private static final int[] ORDER_RATES = {2_000, 4_000, 6_000, 1_000, 6_000, 12_000, 20_000, 28_000};
+    /** The name of a thread without its number, and its user and system time. */
+    private static final Pattern THREAD_STATUS =
+            Pattern.compile("\\d+ \\((\\w+(?:-[a-z]+)?).*\\)(?: \\S+){11} (\\d+) (\\d+) ");
+
+    private final List<BenchmarkSession> traders = new ArrayList<>();
+    private final List<Launcher.Gateway> gateways = new ArrayList<>();
+    private int sentCount;
 
     @Test
     void measureLatencyAtEachRate(@TempDir Path directory) throws Exception {
+        List<String> results = new ArrayList<>();
         try (FixVenue venue = new FixVenue(
-                directory,
-                options -> options.nodesPerSite(1)
-                        .replicaCount(1)
-                        .shardCount(2)
-                        .nodeSetting("cores", "2")
-                        .nodeSetting("max_warm_up_seconds", "0"))) {
+                        directory,
+                        options -> options.nodesPerSite(1)
+                                .replicaCount(1)
+                                .shardCount(2)
+                                .nodeSetting("cores", "2")
+                                .nodeSetting("max_warm_up_seconds", "0"));
+                Launcher launcher = new Launcher(venue.getCluster(), directory)) {
             String bond = venue.addInstrument();
             try (FixClient dealer = venue.logOn(0, venue.addAccount(AccountRole.DEALER), "")) {
                 dealer.sendRequest("D", "11=offer|54=2|40=2|44=100|38=1000000000|" + bond);
                 dealer.expectMessage("150=0");
             }
-            List<FixClient> traders = new ArrayList<>();
+            while (gateways.size() < GATEWAY_COUNT) {
+                gateways.add(launcher.startGateway("a", "measured-" + gateways.size()));
+            }
             while (traders.size() < SESSION_COUNT) {
-                traders.add(venue.logOn(0, venue.addAccount(AccountRole.TRADER), ""));
+                int port = gateways.get(traders.size() % GATEWAY_COUNT).port();
+                traders.add(new BenchmarkSession(venue.openSocketToPort(port), venue.addAccount(AccountRole.TRADER)));
             }
-            int firstId = 0;
-            for (int rate : ORDER_RATES) {
-                Map<String, Long> initialCpuNanos = readCpuNanos();
-                long[] latenciesNanos = runStep(traders, bond, firstId, rate);
-                firstId += latenciesNanos.length;
-                Arrays.sort(latenciesNanos);
-                Map<String, Long> cpuMicros = readCpuNanos();
-                cpuMicros.replaceAll((thread, nanos) ->
-                        (nanos - initialCpuNanos.getOrDefault(thread, 0L)) / 1_000 / latenciesNanos.length);
-                cpuMicros.values().removeIf(micros -> micros == 0);
-                System.out.printf(
-                        "%d orders/s: p50 %.2f ms, p99 %.2f ms, CPU us per order %s%n",
-                        rate,
-                        latenciesNanos[latenciesNanos.length / 2] / 1e6,
-                        latenciesNanos[latenciesNanos.length * 99 / 100] / 1e6,
-                        cpuMicros);
-                if (latenciesNanos[latenciesNanos.length / 2] > TimeUnit.SECONDS.toNanos(1)) {
-                    break;
-                }
+            for (int rate : WARM_UP_RATES) {
+                System.out.println("Warm-up at " + measureStep(bond, rate, WARM_UP_STEP_SECONDS));
             }
+            for (String rate : ORDER_RATES.split(",", -1)) {
+                results.add(measureStep(bond, Integer.parseInt(rate), STEP_SECONDS));
+            }
+        } finally {
+            results.forEach(System.out::println);
         }
     }
 
-    private static long[] runStep(List<FixClient> traders, String bond, int firstId, int rate) throws Exception {
-        long[] latenciesNanos = new long[rate * STEP_SECONDS];
+    private String measureStep(String bond, int rate, int seconds) throws Exception {
+        Map<String, Long> initialCpuMicros = readCpuMicros();
+        long[] latenciesNanos = runStep(bond, rate, rate * seconds / SESSION_COUNT * SESSION_COUNT);
+        int count = latenciesNanos.length;
+        Map<String, Long> cpuMicros = readCpuMicros();
+        cpuMicros.replaceAll((thread, micros) -> (micros - initialCpuMicros.getOrDefault(thread, 0L)) / count);
+        cpuMicros.values().removeIf(micros -> micros <= 0);
+        Arrays.sort(latenciesNanos);
+        return String.format(
+                Locale.ROOT,
+                "%d orders/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; gateway CPU us per order %s",
+                rate,
+                latenciesNanos[count / 2] / 1e6,
+                latenciesNanos[(int) (count * 0.99)] / 1e6,
+                latenciesNanos[(int) (count * 0.999)] / 1e6,
+                cpuMicros);
+    }
+
+    private long[] runStep(String bond, int rate, int orderCount) throws Exception {
+        long[] latenciesNanos = new long[orderCount];
+        int firstId = sentCount;
+        sentCount += orderCount;
         long intervalNanos = TimeUnit.SECONDS.toNanos(1) / rate;
-        long startNanos = System.nanoTime();
+        // Leaves time for the threads to start.
+        long startNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50);
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Future<?>> results = new ArrayList<>();
-            for (FixClient trader : traders) {
+            for (BenchmarkSession trader : traders) {
                 results.add(executor.submit(() -> {
-                    for (int fillCount = 0; fillCount < latenciesNanos.length / SESSION_COUNT; ) {
-                        String message = trader.receiveMessage();
-                        if (message.contains("|35=8|")) {
-                            assertThat(FixClient.getField(message, 150)).isEqualTo("F");
-                            int index = Integer.parseInt(FixClient.getField(message, 11)) - firstId;
-                            latenciesNanos[index] = System.nanoTime() - startNanos - index * intervalNanos;
-                            fillCount++;
-                        }
+                    for (int fillCount = 0; fillCount < orderCount / SESSION_COUNT; fillCount++) {
+                        int index = trader.receiveFill() - firstId;
+                        latenciesNanos[index] = System.nanoTime() - startNanos - index * intervalNanos;
                     }
                     return null;
                 }));
-            }
-            for (FixClient trader : traders) {
                 results.add(executor.submit(() -> {
-                    for (int index = traders.indexOf(trader); index < latenciesNanos.length; index += SESSION_COUNT) {
+                    for (int index = traders.indexOf(trader); index < orderCount; index += SESSION_COUNT) {
                         while (System.nanoTime() < startNanos + index * intervalNanos) {
                             LockSupport.parkNanos(startNanos + index * intervalNanos - System.nanoTime());
                         }
-                        trader.sendRequest("D", "11=" + (firstId + index) + "|54=1|40=2|44=100|38=1|59=3|" + bond);
+                        trader.sendOrder(firstId + index, bond);
                     }
                     return null;
                 }));
@@ -105,19 +127,36 @@ class FixGatewayBenchmark {
                 result.get();
             }
         }
+        assertThat(Arrays.stream(latenciesNanos).filter(nanos -> nanos == 0).count())
+                .as("unfilled orders")
+                .isZero();
         return latenciesNanos;
     }
 
-    private static Map<String, Long> readCpuNanos() {
-        Map<String, Long> nanosByThread = new TreeMap<>();
-        for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().matches("(fix|mulberry|multiThread).*")) {
-                nanosByThread.merge(
-                        thread.getName(),
-                        ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()),
-                        Long::sum);
+    private Map<String, Long> readCpuMicros() throws IOException {
+        Map<String, Long> microsByThread = new TreeMap<>();
+        for (Launcher.Gateway gateway : gateways) {
+            try (Stream<Path> threads =
+                    Files.list(Path.of("/proc/" + gateway.process().pid() + "/task"))) {
+                threads.map(FixGatewayBenchmark::readThreadStatus)
+                        .map(THREAD_STATUS::matcher)
+                        .filter(Matcher::lookingAt)
+                        .forEach(status -> microsByThread.merge(
+                                status.group(1),
+                                MICROS_PER_CLOCK_TICK
+                                        * (Long.parseLong(status.group(2)) + Long.parseLong(status.group(3))),
+                                Long::sum));
             }
         }
-        return nanosByThread;
+        return microsByThread;
+    }
+
+    /** Returns the empty string for a thread that has ended. */
+    private static String readThreadStatus(Path threadDirectory) {
+        try {
+            return Files.readString(threadDirectory.resolve("stat"));
+        } catch (IOException e) {
+            return "";
+        }
     }
 }

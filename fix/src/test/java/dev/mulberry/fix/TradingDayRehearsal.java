@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.csv.CsvFile;
 import dev.mulberry.protocol.AccountRole;
-import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.testbed.cluster.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,17 +31,17 @@ import org.junit.jupiter.api.io.TempDir;
 class TradingDayRehearsal {
     private static final long POSTED_QUANTITY = 30_000_000;
 
-    private final List<Process> gatewayProcesses = new ArrayList<>();
     private final Map<String, Long> traderFills = new ConcurrentHashMap<>();
     private volatile boolean faultsEnded;
     private FixVenue venue;
+    private Launcher launcher;
 
     @TempDir
     Path directory;
 
     @AfterEach
     void stopProcesses() {
-        gatewayProcesses.forEach(process -> process.destroyForcibly().onExit().join());
+        launcher.close();
         venue.close();
     }
 
@@ -52,11 +50,12 @@ class TradingDayRehearsal {
         venue = new FixVenue(
                 directory,
                 options -> options.nodeSetting("max_warm_up_seconds", "0").nodeSetting("log_mib", "64"));
+        launcher = new Launcher(venue.getCluster(), directory);
         String bond = venue.addInstrument();
         FixClient dealer = logOnThroughNewGateway("a", AccountRole.DEALER);
         dealer.sendRequest("D", "11=offer|54=2|40=2|44=100|38=" + POSTED_QUANTITY + "|" + bond);
         dealer.expectMessage("150=0");
-        gatewayProcesses.getFirst().destroyForcibly().waitFor();
+        launcher.close();
         venue.awaitOffer(1, bond, "100");
         venue.awaitOffer(2, bond, "100");
         List<FixClient> traders = List.of(
@@ -164,21 +163,8 @@ class TradingDayRehearsal {
         return client;
     }
 
-    /** Returns the port that the gateway announces. */
     private int startGateway(String site) throws IOException {
-        ClusterConfiguration cluster = venue.getCluster().getConfiguration();
-        NodeConfiguration node = cluster.getNode("a1");
-        Process process = prepareCommand(
-                        "fix",
-                        "--site=" + site,
-                        "--port=0",
-                        "--certificate=" + cluster.getCertificateFile(node),
-                        "--key=" + cluster.getKeyFile(node),
-                        "--data-directory=" + directory.resolve("fix-" + site))
-                .start();
-        gatewayProcesses.add(process);
-        String announcement = process.inputReader(UTF_8).readLine();
-        return Integer.parseInt(announcement.substring(announcement.lastIndexOf(':') + 1));
+        return launcher.startGateway(site, /* name= */ site).port();
     }
 
     private void runCommand(String... arguments) throws Exception {
@@ -186,20 +172,10 @@ class TradingDayRehearsal {
     }
 
     private int tryCommand(String... arguments) throws Exception {
-        Process process = prepareCommand(arguments).redirectErrorStream(true).start();
+        Process process =
+                launcher.prepareCommand(arguments).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         System.out.println("$ mulberry " + String.join(" ", arguments) + "\n" + output);
         return process.waitFor();
-    }
-
-    private ProcessBuilder prepareCommand(String... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(System.getProperty("mulberry.launcher", "../mulberry"));
-        builder.command().addAll(List.of(arguments));
-        builder.environment()
-                .put(
-                        "MULBERRY_CONFIG",
-                        venue.getCluster().getConfigurationFile().toString());
-        return builder.redirectError(ProcessBuilder.Redirect.appendTo(
-                directory.resolve("commands.log").toFile()));
     }
 }
