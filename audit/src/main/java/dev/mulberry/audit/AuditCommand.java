@@ -84,7 +84,8 @@ public final class AuditCommand implements Callable<Integer> {
             names = "--features",
             split = ",",
             paramLabel = "NAME",
-            description = "Also audit these: limits, disconnects, fix, retention, stalls, export, placement.")
+            description =
+                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement.")
     private Set<Feature> features = new HashSet<>();
 
     @Option(
@@ -242,6 +243,9 @@ public final class AuditCommand implements Callable<Integer> {
         }
         if (features.contains(Feature.STALLS)) {
             run.getRecorder().startStalledSessions((double) requestsPerSecond / accountCount, duration);
+        }
+        if (features.contains(Feature.INSTRUMENTS)) {
+            run.startInstrumentLoad(duration);
         }
         if (features.contains(Feature.EXPORT)) {
             run.startExports(directory, duration);

@@ -4,10 +4,12 @@ import dev.mulberry.audit.check.Findings;
 import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
+import dev.mulberry.audit.record.InstrumentRecord;
 import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.recorder.ExportRecorder;
 import dev.mulberry.audit.recorder.FixRecorder;
+import dev.mulberry.audit.recorder.InstrumentRecorder;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
 import dev.mulberry.client.model.AccountDefinition;
@@ -44,6 +46,8 @@ final class AuditRun implements AutoCloseable {
     private final AtomicInteger readShardCount = new AtomicInteger();
     private @Nullable FixRecorder fix;
     private @Nullable ExportRecorder export;
+    private @Nullable InstrumentRecorder instrumentLoad;
+    private @Nullable InstrumentRecord instrumentRecord;
     private Map<Integer, List<ExportRecord.Row>> followedRowsByShard = Map.of();
     private Instant loadEnd = Instant.EPOCH;
 
@@ -62,6 +66,10 @@ final class AuditRun implements AutoCloseable {
             throws IOException, InterruptedException {
         fix = new FixRecorder(cluster, site, directory, copiedAccount, seed);
         fix.startLoad(duration);
+    }
+
+    void startInstrumentLoad(Duration duration) throws IOException {
+        instrumentLoad = new InstrumentRecorder(cluster, seed, duration);
     }
 
     void startExports(Path directory, Duration duration) {
@@ -97,6 +105,7 @@ final class AuditRun implements AutoCloseable {
             fix.finishLoad();
         }
         recorder.finishLoad(liveSites);
+        instrumentRecord = instrumentLoad == null ? null : instrumentLoad.finishLoad(liveSites.getFirst());
         ExportRecord exported = export == null ? null : export.finishSeries(liveSites);
         if (exported != null) {
             findings.checkExportFiles(exported);
@@ -130,6 +139,9 @@ final class AuditRun implements AutoCloseable {
         if (fix != null) {
             fix.close();
         }
+        if (instrumentLoad != null) {
+            instrumentLoad.close();
+        }
         recorder.close();
     }
 
@@ -141,6 +153,9 @@ final class AuditRun implements AutoCloseable {
         }
         counts.addShard(shardRecord);
         findings.checkShard(shardRecord);
+        if (instrumentRecord != null) {
+            findings.checkInstrument(instrumentRecord, shardRecord.history());
+        }
         if (fix != null) {
             for (FixLog session : fix.listLogs(shard)) {
                 counts.addFixSession(session);

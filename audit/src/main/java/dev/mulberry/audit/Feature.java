@@ -8,5 +8,6 @@ enum Feature {
     RETENTION,
     STALLS,
     EXPORT,
+    INSTRUMENTS,
     PLACEMENT
 }

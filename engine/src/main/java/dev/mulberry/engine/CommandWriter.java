@@ -12,6 +12,7 @@ import dev.mulberry.engine.command.EarlyCancelCommandEncoder;
 import dev.mulberry.engine.command.FenceVoteCommandEncoder;
 import dev.mulberry.engine.command.HaltCommandEncoder;
 import dev.mulberry.engine.command.ImportCommandEncoder;
+import dev.mulberry.engine.command.InstrumentCommandEncoder;
 import dev.mulberry.engine.command.JoinSiteCommandEncoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
@@ -250,6 +251,16 @@ public final class CommandWriter {
         return fenceVoteEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .site((short) site)
+                .limit();
+    }
+
+    public int writeInstrument(long controlVersion, int instrumentId, int lotSize, boolean delisted) {
+        return new InstrumentCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .instrumentId(instrumentId)
+                .lotSize(lotSize)
+                .delisted(encodeFlag(delisted))
                 .limit();
     }
 

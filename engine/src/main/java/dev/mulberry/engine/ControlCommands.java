@@ -10,6 +10,7 @@ import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
 import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
 import dev.mulberry.engine.command.FenceVoteCommandDecoder;
 import dev.mulberry.engine.command.HaltCommandDecoder;
+import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
@@ -25,6 +26,7 @@ import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.protocol.Protocol;
 import org.agrona.DirectBuffer;
 
@@ -76,6 +78,8 @@ final class ControlCommands {
                         new DisconnectTimeoutCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case SiteContactCommandDecoder.TEMPLATE_ID ->
                 applyContact(new SiteContactCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case InstrumentCommandDecoder.TEMPLATE_ID ->
+                applyInstrument(new InstrumentCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> logFrontierMarker();
             case FenceVoteCommandDecoder.TEMPLATE_ID ->
                 applyFenceVote(new FenceVoteCommandDecoder()
@@ -113,6 +117,20 @@ final class ControlCommands {
     private void applyClose(CloseCommandDecoder command) {
         if (controls.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
             controls.raiseCloseCounts(command.closeCount(), command.postingCloseCount());
+        }
+    }
+
+    private void applyInstrument(InstrumentCommandDecoder command) {
+        int instrumentId = command.instrumentId();
+        if (controls.getRulesVersion() < InstrumentControls.FIRST_RULES_VERSION
+                || isStale(command.controlVersion())
+                || instrumentId < 0) {
+            return;
+        }
+        controls.getInstruments().setLotSize(instrumentId, command.lotSize());
+        if (command.delisted() != 0) {
+            controls.getInstruments().delistInstrument(instrumentId);
+            lifecycle.sweepDelistedRows();
         }
     }
 

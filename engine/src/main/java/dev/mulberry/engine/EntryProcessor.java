@@ -13,6 +13,7 @@ import dev.mulberry.engine.command.EntryHeaderDecoder;
 import dev.mulberry.engine.command.FenceVoteCommandDecoder;
 import dev.mulberry.engine.command.HaltCommandDecoder;
 import dev.mulberry.engine.command.ImportCommandDecoder;
+import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
@@ -239,6 +240,7 @@ final class EntryProcessor {
             case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
             case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
+            case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.BLOCK_LENGTH;
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;
             case FenceVoteCommandDecoder.TEMPLATE_ID -> FenceVoteCommandDecoder.BLOCK_LENGTH;
             case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;

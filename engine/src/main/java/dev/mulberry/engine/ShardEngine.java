@@ -4,6 +4,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Format1Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.protocol.Side;
 import java.io.IOException;
@@ -198,6 +199,12 @@ public final class ShardEngine {
     /** Returns the instruments that are halted individually, ascending. */
     public int[] getHaltedInstrumentIds() {
         return state.controls().getHaltedInstrumentIds();
+    }
+
+    /** Returns whether the engine has applied this lot size and delisting of the instrument. */
+    public boolean hasInstrumentControls(int instrumentId, int lotSize, boolean delisted) {
+        InstrumentControls instruments = state.controls().getInstruments();
+        return instruments.getLotSize(instrumentId) == lotSize && instruments.isDelisted(instrumentId) == delisted;
     }
 
     /** Returns the disabled accounts, ascending. */

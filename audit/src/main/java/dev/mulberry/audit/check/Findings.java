@@ -4,6 +4,7 @@ import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.InstrumentRecord;
 import dev.mulberry.audit.record.PlacementStep;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
@@ -69,6 +70,10 @@ public final class Findings {
 
     public void checkFollowedRows(List<ExportRecord.Row> rows, List<HistoryEvent> history) {
         new OperatorCheck(this).checkExportedRows(Rule.SUBSCRIPTION_MATCHES_HISTORY, rows, history);
+    }
+
+    public void checkInstrument(InstrumentRecord instrument, List<HistoryEvent> history) {
+        new InstrumentCheck(instrument, this).checkHistory(history);
     }
 
     public void checkExportFiles(ExportRecord export) {

@@ -105,6 +105,10 @@ public enum Rule {
     /** A drop copy receives each fill of its account once, from any site, and then one confirmation or bust. */
     DROP_COPY_MATCHES_HISTORY("fix"),
 
+    /** Every posting, amend and fill meets its instrument's tick and lot size, and every posting its minimum quantity. */
+    INSTRUMENT_RULES_HOLD("instruments"),
+    /** No request that is sent after a delisting posts, amends or fills anything. */
+    DELISTING_ENDS_TRADING("instruments"),
     /** A series of exports holds the final history, row by row. */
     EXPORT_MATCHES_HISTORY("export"),
     /** An export with {@code --through} that succeeds holds every event up to that time, and no later one. */

@@ -29,6 +29,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -323,6 +324,8 @@ class FindingsTest {
             case SUBSCRIPTION_MATCHES_HISTORY ->
                 () -> builder.followCorruption = rows ->
                         Stream.concat(Stream.of(rows.getFirst()), rows.stream()).toList();
+            case INSTRUMENT_RULES_HOLD -> () -> builder.instrumentRules = new InstrumentRules(1, 7, 1);
+            case DELISTING_ENDS_TRADING -> () -> builder.firstDelistedRequestId = 2;
             case EXPORT_IS_COMPLETE ->
                 () -> builder.export = new ExportRecord(
                         Map.of(0, List.of(new ExportRecord.Row("a0-0-1", 5, "FILL", 1, 1, 1, 1))),

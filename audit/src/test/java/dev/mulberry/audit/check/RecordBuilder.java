@@ -8,6 +8,7 @@ import dev.mulberry.audit.record.ExportRecord.Row;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
+import dev.mulberry.audit.record.InstrumentRecord;
 import dev.mulberry.audit.record.Observation.Confirmed;
 import dev.mulberry.audit.record.Observation.HistoryLost;
 import dev.mulberry.audit.record.Observation.Received;
@@ -25,6 +26,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -61,6 +63,8 @@ final class RecordBuilder {
     Reason dealerReason = Reason.NONE;
     UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
     UnaryOperator<List<Row>> followCorruption = UnaryOperator.identity();
+    InstrumentRules instrumentRules = new InstrumentRules(1, 1, 0);
+    long firstDelistedRequestId = Long.MAX_VALUE;
     ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of(), List.of());
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
@@ -76,6 +80,8 @@ final class RecordBuilder {
                 exportCorruption.apply(history.stream().map(Row::of).toList()), history);
         findings.checkFollowedRows(
                 followCorruption.apply(history.stream().map(Row::of).toList()), history);
+        findings.checkInstrument(
+                new InstrumentRecord(new Instrument(0, "BOND", 0), instrumentRules, firstDelistedRequestId), history);
         findings.checkExportFiles(export);
         findings.checkPlacementStep(placementStep);
         return findings.getViolatedRules();

@@ -65,7 +65,8 @@ public final class Withdrawals {
     public boolean coversPosting(int posting) {
         return isActive()
                 && (findPostingScope(posting, /* onlyIfAcceptedHere= */ false) != NO_ROW
-                        || isCancelledByClose(posting));
+                        || isCancelledByClose(posting)
+                        || controls.getInstruments().isDelisted(postings.getInstrumentId(posting)));
     }
 
     /** Returns whether an order that began to wait at this site at {@code timestamp} is withdrawn. */

@@ -52,6 +52,7 @@ public final class Policies {
             if (Sites.contains(sites, site)) {
                 double weight = policy.getSplitWeight(book, site);
                 long share = Math.clamp((long) (unassigned * weight / unassignedWeight), 0, unassigned);
+                share = state.controls().getInstruments().roundDownToLot(posted.getInstrumentId(), share);
                 unassignedWeight -= weight;
                 if (share >= minQuantity) {
                     share = unassigned - share < minQuantity ? unassigned : share;

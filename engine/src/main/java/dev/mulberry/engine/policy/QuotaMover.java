@@ -89,7 +89,9 @@ public final class QuotaMover {
                 && skippedCount < Matcher.MAX_SKIPPED_POSTINGS) {
             long moved = 0;
             if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
-                long proposed = postings.getMinQuantity(posting) > 0 ? Long.MAX_VALUE : missing;
+                long proposed = postings.getMinQuantity(posting) > 0
+                        ? Long.MAX_VALUE
+                        : state.controls().getInstruments().roundUpToLot(postings.getInstrumentId(posting), missing);
                 moved = moveQuota(posting, recipient, proposed);
             }
             missing -= moved;
@@ -139,7 +141,9 @@ public final class QuotaMover {
             long available = type == EventType.RELEASE
                     ? escrow.getReleasableReserve(posting)
                     : escrow.getSpendableShare(posting);
-            long quantity = Math.clamp(proposedQuantity, 0, available);
+            long quantity = proposedQuantity >= available
+                    ? available
+                    : state.controls().getInstruments().roundDownToLot(instrumentId, Math.max(0, proposedQuantity));
             if (quantity == 0) {
                 return 0;
             }

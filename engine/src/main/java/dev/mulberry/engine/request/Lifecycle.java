@@ -10,6 +10,7 @@ import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowScan;
@@ -129,6 +130,11 @@ public final class Lifecycle {
     }
 
     /** Returns whether {@link #runUrgentStep} has work. */
+    /** Has the postings and orders of delisted instruments ended. */
+    public void sweepDelistedRows() {
+        sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
+    }
+
     public boolean hasUrgentWork() {
         return rules3MassCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
     }

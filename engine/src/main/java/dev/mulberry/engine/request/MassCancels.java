@@ -99,6 +99,9 @@ public final class MassCancels {
                         || scopes.coverLastEvent(scopes.findScope(accountId, ALL_INSTRUMENTS), origin))) {
             sweep.startSweep(accountId);
         }
+        if (state.controls().getInstruments().isDelisted(posted.getInstrumentId())) {
+            sweep.startSweep(accountId);
+        }
         if (state.controls().isDisabled(accountId)
                 && state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
             withdrawKnownRows(accountId, ALL_INSTRUMENTS);

@@ -93,7 +93,8 @@ final class WithdrawnRows {
             cancels.cancelOrder(
                     cancel.reset(order.getAccountId(), massCancelId, order.getInstrumentId(), order.getRequestId()));
             rematchOrders(order.getBook());
-        } else if (withdrawals.isExpiredByClose(orders.getTimestamp(row))) {
+        } else if (withdrawals.isExpiredByClose(orders.getTimestamp(row))
+                || state.controls().getInstruments().isDelisted(order.getInstrumentId())) {
             orders.removeOrder(row);
             log.append(order.beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, Reason.HALTED.value()));
             rematchOrders(order.getBook());

@@ -17,6 +17,7 @@ public final class Controls {
     private final Scalar version;
     private final Scalar venueHalted;
     private final IntMap haltedInstruments;
+    private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
     private final SmallTable policyValues;
@@ -28,6 +29,7 @@ public final class Controls {
         version = store.createScalar("controls.version");
         venueHalted = store.createScalar("controls.venueHalted");
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
+        instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
         policyValues = store.createSmallTable("controls.policyValues", PARK_IDLE_MILLIS + 1, 1);
@@ -87,6 +89,10 @@ public final class Controls {
     public void raiseCloseCounts(int newCloseCount, int newPostingCloseCount) {
         closeCount.set(Math.max(getCloseCount(), newCloseCount));
         postingCloseCount.set(Math.max(getPostingCloseCount(), newPostingCloseCount));
+    }
+
+    public InstrumentControls getInstruments() {
+        return instruments;
     }
 
     public boolean isDisabled(int accountId) {

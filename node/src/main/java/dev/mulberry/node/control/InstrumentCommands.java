@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -15,9 +16,6 @@ import java.util.Map;
 
 /** The operator commands that create instruments, set their rules and delist them. */
 final class InstrumentCommands {
-    /** Every node that applies this version knows the changes for rules and delistings. Any other would stop receiving halts. */
-    static final int FIRST_RULES_VERSION = 4;
-
     private final NodeContext node;
 
     private InstrumentCommands(NodeContext node) {
@@ -81,8 +79,9 @@ final class InstrumentCommands {
         return "delisted " + instrument.symbol();
     }
 
+    /** An older node would stop receiving halts at the first change for rules or a delisting. */
     private void requireUpgradedNodes() {
-        if (node.getSiteRulesVersion() < FIRST_RULES_VERSION) {
+        if (node.getSiteRulesVersion() < InstrumentControls.FIRST_RULES_VERSION) {
             throw new CommandException(
                     Reason.UNAVAILABLE,
                     "instrument rules and delisting need every node to report release 0.5.0 or later; see `mulberry status`");

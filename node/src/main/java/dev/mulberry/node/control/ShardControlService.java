@@ -4,6 +4,7 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
@@ -27,6 +28,7 @@ final class ShardControlService implements ShardService {
     private final CommandWriter commands = new CommandWriter();
     private long proposedVersion;
     private int proposedCloseCount;
+    private long proposedInstrumentsVersion;
 
     ShardControlService(Shard shard, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
@@ -42,6 +44,7 @@ final class ShardControlService implements ShardService {
     public void onLeadershipLost() {
         proposedVersion = 0;
         proposedCloseCount = 0;
+        proposedInstrumentsVersion = 0;
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
 
@@ -57,8 +60,10 @@ final class ShardControlService implements ShardService {
         if (data.getVersion() > appliedVersion && appliedVersion >= proposedVersion) {
             proposedVersion = data.getVersion();
             proposeClose(data, shard.getEngine());
+            proposeInstruments(data, shard.getEngine());
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
+            proposeInstruments(data, shard.getEngine());
             proposeClose(data, shard.getEngine());
         }
         // A common grid lets all shards of a loop share one wake-up.
@@ -71,6 +76,24 @@ final class ShardControlService implements ShardService {
                 && engine.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
             proposedCloseCount = data.getCloseCount();
             proposeCommand(commands.writeClose(data.getCloseCount(), data.getPostingCloseCount()));
+        }
+    }
+
+    /** Visits this shard's instruments, which {@link InstrumentCommands} assigns in turn. */
+    private void proposeInstruments(ReferenceData data, ShardEngine engine) {
+        if (proposedInstrumentsVersion == data.getVersion()
+                || engine.getRulesVersion() < InstrumentControls.FIRST_RULES_VERSION) {
+            return;
+        }
+        proposedInstrumentsVersion = data.getVersion();
+        int shardCount = shard.getNodeContext().getTopology().getShardCount();
+        int instrumentCount = data.getInstruments().size();
+        for (int instrumentId = shard.getShardId(); instrumentId < instrumentCount; instrumentId += shardCount) {
+            int lotSize = data.getInstrumentRules(instrumentId).lotSize();
+            boolean delisted = data.isDelisted(instrumentId);
+            if (!engine.hasInstrumentControls(instrumentId, lotSize, delisted)) {
+                proposeCommand(commands.writeInstrument(data.getVersion(), instrumentId, lotSize, delisted));
+            }
         }
     }
 

@@ -1,13 +1,17 @@
 package dev.mulberry.simulator.search;
 
+import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.check.LotSizeChecker;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import dev.mulberry.simulator.workload.RandomWorkload;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.simulator.workload.SimulatedSubscriber;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -100,11 +104,37 @@ public record SeedRun(
         }
         Scheduler scheduler = simulation.getCluster().getScheduler();
         connectSecondProcesses(simulation, new RandomChoices(simulation));
+        LotSizeChecker lotSizeChecker = chooseLotSize(simulation, new RandomChoices(simulation));
         RandomWorkload workload = new RandomWorkload(
                 scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);
+        SimulatedSubscriber subscriber = connectSubscriber(simulation, new RandomChoices(simulation));
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
             new FaultRound(simulation, workload, new RandomChoices(simulation)).runRound();
         }
+        lotSizeChecker.checkEvents(simulation.getCommittedLogs());
+        subscriber.moveToAnySite();
+        simulation.runUntilNone(subscriber::findMissingEvent);
+    }
+
+    /** The gateway refuses the workload's odd quantities, so most seeds keep lots of 1. */
+    private static LotSizeChecker chooseLotSize(Simulation simulation, RandomChoices choices) {
+        Instrument instrument = simulation.getInstruments().getLast();
+        int lotSize = choices.chooseElement(List.of(1, 1, 1, 2));
+        simulation.awaitResult(simulation
+                .getOperator("a")
+                .runCommand("instruments.define", instrument.symbol(), "", Integer.toString(lotSize)));
+        return new LotSizeChecker(instrument, lotSize);
+    }
+
+    private static SimulatedSubscriber connectSubscriber(Simulation simulation, RandomChoices choices) {
+        String accountName = choices.chooseElement(List.of(ReferenceData.INITIAL_OPERATOR_NAME, "dealer-1"));
+        SimulatedSubscriber subscriber = new SimulatedSubscriber(
+                simulation.getCluster(),
+                simulation.getCommittedLogs(),
+                simulation.getAccount(accountName),
+                () -> choices.chooseElement(simulation.getLiveSiteNames()));
+        subscriber.subscribeAtAnySite();
+        return subscriber;
     }
 }

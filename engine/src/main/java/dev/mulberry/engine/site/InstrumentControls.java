@@ -1,0 +1,45 @@
+package dev.mulberry.engine.site;
+
+import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.engine.state.StateStore;
+
+/** The lot sizes and delistings of a shard's instruments. Gateways check requests against them; a halt stops the fills. */
+public final class InstrumentControls {
+    public static final int FIRST_RULES_VERSION = 4;
+
+    private final IntMap lotSizes;
+    private final IntMap delistedInstruments;
+
+    InstrumentControls(StateStore store) {
+        lotSizes = new IntMap(store, "instrumentControls.lotSizes");
+        delistedInstruments = new IntMap(store, "instrumentControls.delistedInstruments");
+    }
+
+    /** Returns 0 for an instrument without one. */
+    public int getLotSize(int instrumentId) {
+        return lotSizes.get(instrumentId);
+    }
+
+    public void setLotSize(int instrumentId, int lotSize) {
+        lotSizes.put(instrumentId, Math.max(0, lotSize));
+    }
+
+    public long roundDownToLot(int instrumentId, long quantity) {
+        int lotSize = getLotSize(instrumentId);
+        return lotSize == 0 ? quantity : quantity - quantity % lotSize;
+    }
+
+    public long roundUpToLot(int instrumentId, long quantity) {
+        long roundedDown = roundDownToLot(instrumentId, quantity);
+        // The maximum guards against an overflow.
+        return roundedDown == quantity ? quantity : Math.max(quantity, roundedDown + getLotSize(instrumentId));
+    }
+
+    public boolean isDelisted(int instrumentId) {
+        return delistedInstruments.get(instrumentId) != 0;
+    }
+
+    public void delistInstrument(int instrumentId) {
+        delistedInstruments.put(instrumentId, 1);
+    }
+}
