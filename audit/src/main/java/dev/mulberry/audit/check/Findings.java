@@ -44,6 +44,7 @@ public final class Findings {
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard.history()));
+        new OperatorCheck(this).checkCloses(shard.history(), tracesById);
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();

@@ -2,26 +2,44 @@ package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Checks that a site which has applied a mass cancel starts no request that it covers, and soon fills none. */
+/**
+ * Checks that a site which has applied a mass cancel fills nothing that precedes it, whatever the request ids, and that it spares
+ * what the site accepts afterwards. A close that cancels all postings counts as a mass cancel of each dealer.
+ */
 final class MassCancelCheck implements SiteReplay.Listener {
-    /** A shard works through the targets in steps, and each can trade until its turn. */
-    private static final long MAX_FILL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_CLOCK_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Before an upgrade, a mass cancel covers the ids below its own, and each target can trade until its turn. */
+    private static final long MAX_RULES_3_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The repeat of a mass cancel runs again once its scope has had this many others. */
+    private static final int REMEMBERED_MASS_CANCEL_COUNT = 8;
 
     private record Scope(int accountId, int instrumentId) {}
 
+    private record RequestName(int accountId, long requestId) {}
+
+    /** An event, and how many this site had applied before it. */
+    private record Application(HistoryEvent event, long sequence) {}
+
+    private record Rules3MassCancel(long requestId, long siteTimestamp) {}
+
     private final int site;
     private final Findings findings;
+    private final Map<RequestName, Application> starts = new HashMap<>();
 
-    /** Maps the request id of each mass cancel to the site's timestamp when it applied it. */
-    private final Map<Scope, NavigableMap<Long, Long>> timestampsByScope = new HashMap<>();
+    /** The first copy of each mass cancel, in the order of this site. */
+    private final Map<Scope, List<Application>> massCancelsByScope = new HashMap<>();
 
+    private final Map<Scope, List<Rules3MassCancel>> rules3MassCancelsByScope = new HashMap<>();
+    private final List<Application> postingCloses = new ArrayList<>();
+    private long sequence;
     private long siteTimestamp;
 
     MassCancelCheck(int site, Findings findings) {
@@ -31,32 +49,110 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     @Override
     public void onEvent(HistoryEvent event) {
-        if (event.eventId().origin() == site) {
+        sequence++;
+        if (isLocal(event)) {
             siteTimestamp = event.timestamp();
-            if (event.isFill()) {
-                checkRequest(event, event.accountId(), event.requestId(), MAX_FILL_DELAY_NANOS);
-                checkRequest(event, event.postingAccountId(), event.postingRequestId(), MAX_FILL_DELAY_NANOS);
-            } else if (event.type().equals("POSTED") || event.type().equals("ORDER_RESTING")) {
-                checkRequest(event, event.accountId(), event.requestId(), /* maxDelayNanos= */ 0);
-            }
+            checkLocalEvent(event);
         }
-        if (event.type().equals("MASS_CANCEL_ACCEPTED")) {
-            timestampsByScope
-                    .computeIfAbsent(new Scope(event.accountId(), event.book().instrumentId()), _ -> new TreeMap<>())
-                    .putIfAbsent(event.requestId(), siteTimestamp);
+        Scope scope = new Scope(event.accountId(), event.book().instrumentId());
+        switch (event.type()) {
+            case "POSTED", "ORDER_RESTING", "ORDER_QUEUED" ->
+                starts.putIfAbsent(
+                        new RequestName(event.accountId(), event.requestId()), new Application(event, sequence));
+            case "MASS_CANCELLED" -> {
+                List<Application> massCancels = massCancelsByScope.computeIfAbsent(scope, _ -> new ArrayList<>());
+                if (massCancels.stream().noneMatch(earlier -> earlier.event().requestId() == event.requestId())) {
+                    massCancels.add(new Application(event, sequence));
+                }
+            }
+            case "MASS_CANCEL_ACCEPTED" ->
+                rules3MassCancelsByScope
+                        .computeIfAbsent(scope, _ -> new ArrayList<>())
+                        .add(new Rules3MassCancel(event.requestId(), siteTimestamp));
+            default -> {}
         }
     }
 
-    private void checkRequest(HistoryEvent event, int accountId, long requestId, long maxDelayNanos) {
-        for (int instrumentId : List.of(event.book().instrumentId(), Protocol.ALL_INSTRUMENTS)) {
-            NavigableMap<Long, Long> timestampsById = timestampsByScope.get(new Scope(accountId, instrumentId));
-            if (timestampsById != null) {
-                Map.Entry<Long, Long> massCancel = timestampsById.higherEntry(requestId);
+    private void checkLocalEvent(HistoryEvent event) {
+        switch (event.type()) {
+            case "FILL" -> {
+                RequestName posting = new RequestName(event.postingAccountId(), event.postingRequestId());
+                checkFill(event, new RequestName(event.accountId(), event.requestId()));
+                checkFill(event, posting);
+                checkNotCovered(event, posting, postingCloses);
+            }
+            case "POSTED", "ORDER_RESTING" ->
+                checkRules3Coverage(
+                        event, new RequestName(event.accountId(), event.requestId()), /* maxDelayNanos= */ 0);
+            case "CANCEL_PENDING", "CANCELLED", "ORDER_CANCELLED" -> checkTargetPrecedes(event);
+            case "POSTINGS_WITHDRAWN" -> postingCloses.add(new Application(event, sequence));
+            default -> {}
+        }
+    }
+
+    private void checkFill(HistoryEvent fill, RequestName party) {
+        for (Scope scope : listScopes(party.accountId(), fill)) {
+            checkNotCovered(fill, party, massCancelsByScope.getOrDefault(scope, List.of()));
+        }
+        checkRules3Coverage(fill, party, MAX_RULES_3_DELAY_NANOS);
+    }
+
+    private void checkNotCovered(HistoryEvent fill, RequestName party, List<Application> massCancels) {
+        Application start = starts.get(party);
+        if (start != null && !massCancels.isEmpty()) {
+            findings.verifyRule(
+                    Rule.MASS_CANCEL_IS_COMPLETE,
+                    massCancels.stream().noneMatch(massCancel -> isCovered(start, massCancel)),
+                    () -> fill + " follows a mass cancel or close that covers " + start.event());
+        }
+    }
+
+    /** Another site may have opened again before this one learnt of a close, so a close is checked for this site's postings. */
+    private boolean isCovered(Application start, Application massCancel) {
+        long leadNanos = start.event().timestamp() - massCancel.event().timestamp();
+        if (isLocal(start.event())) {
+            return start.sequence() < massCancel.sequence() && leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS;
+        }
+        return leadNanos < 0 && massCancel.event().type().equals("MASS_CANCELLED");
+    }
+
+    /** A lower id may be that of a request which the same session had in flight. */
+    private void checkTargetPrecedes(HistoryEvent cancel) {
+        Application start =
+                starts.get(new RequestName(cancel.accountId(), cancel.book().targetRequestId()));
+        if (start == null || !isLocal(start.event())) {
+            return;
+        }
+        for (Scope scope : listScopes(cancel.accountId(), cancel)) {
+            massCancelsByScope.getOrDefault(scope, List.of()).reversed().stream()
+                    .limit(REMEMBERED_MASS_CANCEL_COUNT)
+                    .filter(massCancel -> massCancel.event().requestId() == cancel.requestId())
+                    .forEach(massCancel -> findings.verifyRule(
+                            Rule.MASS_CANCEL_SPARES_LATER_ONES,
+                            start.sequence() < massCancel.sequence()
+                                    || start.event().requestId() < cancel.requestId(),
+                            () -> cancel + " ends " + start.event() + ", which follows " + massCancel.event()));
+        }
+    }
+
+    private void checkRules3Coverage(HistoryEvent event, RequestName request, long maxDelayNanos) {
+        for (Scope scope : listScopes(request.accountId(), event)) {
+            for (Rules3MassCancel massCancel : rules3MassCancelsByScope.getOrDefault(scope, List.of())) {
                 findings.verifyRule(
                         Rule.MASS_CANCEL_IS_COMPLETE,
-                        massCancel == null || event.timestamp() <= massCancel.getValue() + maxDelayNanos,
-                        () -> event + " follows the mass cancel with requestId=timestamp " + massCancel);
+                        request.requestId() >= massCancel.requestId()
+                                || event.timestamp() <= massCancel.siteTimestamp() + maxDelayNanos,
+                        () -> event + " follows " + massCancel);
             }
         }
+    }
+
+    private boolean isLocal(HistoryEvent event) {
+        return event.eventId().origin() == site;
+    }
+
+    private static List<Scope> listScopes(int accountId, HistoryEvent event) {
+        return List.of(
+                new Scope(accountId, event.book().instrumentId()), new Scope(accountId, Protocol.ALL_INSTRUMENTS));
     }
 }

@@ -78,6 +78,7 @@ final class PriorityCheck implements SiteReplay.Listener {
     private final Findings findings;
     private final Map<PostingId, Posting> postingsById = new HashMap<>();
     private final Map<PostingId, Long> cancelTimestampsByTarget = new HashMap<>();
+    private final Map<Long, Long> massCancelTimestampsById = new HashMap<>();
     private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
     private int incarnation = -1;
     private boolean replaced;
@@ -106,7 +107,12 @@ final class PriorityCheck implements SiteReplay.Listener {
     private void recordCancel(HistoryEvent event) {
         if (event.type().equals("CANCEL_PENDING") || event.type().equals("CANCELLED")) {
             long maxSkewNanos = event.eventId().origin() == site ? 0 : MAX_CLOCK_SKEW_NANOS;
-            cancelTimestampsByTarget.merge(PostingId.ofTarget(event), event.timestamp() - maxSkewNanos, Math::min);
+            long timestamp = Math.min(
+                    event.timestamp() - maxSkewNanos,
+                    massCancelTimestampsById.getOrDefault(event.requestId(), Long.MAX_VALUE));
+            cancelTimestampsByTarget.merge(PostingId.ofTarget(event), timestamp, Math::min);
+        } else if (event.type().equals("MASS_CANCELLED")) {
+            massCancelTimestampsById.putIfAbsent(event.requestId(), event.timestamp());
         }
     }
 

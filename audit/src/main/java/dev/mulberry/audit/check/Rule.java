@@ -65,8 +65,12 @@ public enum Rule {
     CANCEL_STOPS_LOCAL_FILLS(4),
     /** A final cancel follows all fills of the posting, and states their sum. */
     FINAL_CANCEL_IS_EXACT(4),
-    /** A site that has applied a mass cancel starts no posting or resting order below its id, and after 5 s fills none. */
+    /** A site that has applied a mass cancel fills no posting or order that precedes it. */
     MASS_CANCEL_IS_COMPLETE(4),
+    /** Neither a mass cancel nor its repeat ends what a site accepted after it learnt of that mass cancel. */
+    MASS_CANCEL_SPARES_LATER_ONES(4),
+    /** An order that rests when its site logs a close fills no more, and ends. */
+    CLOSE_ENDS_ORDERS(4),
 
     /** The wall time of an event is within the clock bound of the interval between its request and its report. */
     CLOCK_WITHIN_BOUND(5),

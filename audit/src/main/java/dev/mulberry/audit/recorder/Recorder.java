@@ -228,7 +228,7 @@ public final class Recorder implements AutoCloseable {
         disconnectTask = executor.submit(() -> cycle.runCycles(dealerOptions, duration));
     }
 
-    /** Waits for the outstanding answers, buys all remaining inventory, and closes the trading sessions. */
+    /** Waits for the outstanding answers, buys all remaining inventory, ends the trading day, and closes the trading sessions. */
     public void finishLoad(List<Integer> liveSites) throws InterruptedException, ExecutionException {
         Instrument haltedInstrument = Objects.requireNonNull(haltTask).get();
         disconnectTask.get();
@@ -242,6 +242,8 @@ public final class Recorder implements AutoCloseable {
             traders.get(random.nextInt(traders.size())).sweepInstrument(instrument);
         }
         waitUntil("digests are equal", () -> areSessionsIdle() && areDigestsEqual(liveSites));
+        closeAndReopenVenue(new Administration(getOperatorSession(liveSites.getLast())));
+        waitUntil("the close is reported", () -> areSessionsIdle() && areDigestsEqual(liveSites));
         tradingClients.forEach(MulberryClient::close);
     }
 
@@ -273,6 +275,11 @@ public final class Recorder implements AutoCloseable {
         executor.shutdownNow();
         tradingClients.forEach(MulberryClient::close);
         operatorClient.close();
+    }
+
+    private static void closeAndReopenVenue(Administration administration) {
+        administration.closeVenue(/* cancelPostings= */ false).join();
+        administration.resumeTrading("").join();
     }
 
     private List<CompletableFuture<Void>> connectRoutes(

@@ -85,6 +85,14 @@ class FindingsTest {
     }
 
     @Test
+    void detectsLateTargetOfAMassCancelFromBeforeAnUpgrade() {
+        builder.addEventWithoutReport(SITE_A, "MASS_CANCEL_ACCEPTED", builder.dealer.accountId(), Long.MAX_VALUE, 0);
+        fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
+    }
+
+    @Test
     void acceptsVoidFillOfQuantityInDoubt() {
         Post post = builder.addPosting(SITE_A, 10);
         builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 4), post));
@@ -290,9 +298,16 @@ class FindingsTest {
                         SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
             case MASS_CANCEL_IS_COMPLETE ->
                 () -> {
-                    builder.addEventWithoutReport(
-                            SITE_A, "MASS_CANCEL_ACCEPTED", builder.dealer.accountId(), Long.MAX_VALUE, 0);
-                    fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+                    Post post = builder.addPosting(SITE_A, 5);
+                    builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+                    builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+                };
+            case MASS_CANCEL_SPARES_LATER_ONES -> this::cancelPostingByEarlierMassCancel;
+            case CLOSE_ENDS_ORDERS ->
+                () -> {
+                    builder.addEvent(builder.addUnshippedOrderReport(
+                            SITE_C, builder.sendOrder(SITE_C, 5), ReportType.RESTING, 0));
+                    builder.addEventWithoutReport(SITE_C, "VENUE_CLOSED", 0, 0, 0);
                 };
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
             case TIMESTAMP_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ZERO, Duration.ofMillis(601));
@@ -400,6 +415,13 @@ class FindingsTest {
 
     private void addRead(Observation answer) {
         builder.trader.observations().addAll(List.of(new ReadStarted(READ_ID), answer));
+    }
+
+    private void cancelPostingByEarlierMassCancel() {
+        builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+        builder.addEventWithoutReport(SITE_A, "CANCEL_PENDING", builder.dealer.accountId(), 1, 0, post.requestId());
     }
 
     private void fillFromNewPosting(int site, Order newOrder) {

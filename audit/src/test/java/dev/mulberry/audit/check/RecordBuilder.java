@@ -117,6 +117,10 @@ final class RecordBuilder {
     }
 
     void addEventWithoutReport(int site, String type, int accountId, long requestId, long price) {
+        addEventWithoutReport(site, type, accountId, requestId, price, 0);
+    }
+
+    void addEventWithoutReport(int site, String type, int accountId, long requestId, long price, long targetRequestId) {
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 ++nowNanos,
@@ -128,7 +132,7 @@ final class RecordBuilder {
                 0,
                 price,
                 0,
-                createBookFields(0, 0),
+                createBookFields(targetRequestId, 0),
                 history.size()));
     }
 

@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
+import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
@@ -73,6 +74,12 @@ final class ChangeDescriber {
                         NodeId.formatSiteName(order.site()),
                         "incarnation " + order.incarnation());
             }
+            case CloseVenueDecoder.TEMPLATE_ID ->
+                addRow(
+                        change,
+                        "close venue",
+                        "",
+                        message.decode(new CloseVenueDecoder()).cancelPostings() != 0 ? "cancel postings" : "");
             case CompleteCommandDecoder.TEMPLATE_ID -> {}
             default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
         }

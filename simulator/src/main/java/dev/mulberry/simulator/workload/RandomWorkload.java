@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.node.control.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
@@ -40,7 +41,7 @@ public final class RandomWorkload {
     /** A request that can be amended or cancelled. */
     private record Target(Instrument instrument, long requestId) {}
 
-    private final Map<SimulatedClient, List<Target>> targetsByClient = new HashMap<>();
+    private final Map<Account, List<Target>> targetsByAccount = new HashMap<>();
     private final List<SimulatedClient> clients;
     private final List<Instrument> instruments;
     private final Supplier<List<String>> liveSiteNames;
@@ -94,7 +95,7 @@ public final class RandomWorkload {
 
     private void sendRequest() {
         SimulatedClient client = clients.get(random.nextInt(clients.size()));
-        List<Target> targets = targetsByClient.computeIfAbsent(client, _ -> new ArrayList<>());
+        List<Target> targets = targetsByAccount.computeIfAbsent(client.getAccount(), _ -> new ArrayList<>());
         Instrument instrument = instruments.get(random.nextBoolean() ? 0 : random.nextInt(instruments.size()));
         boolean isDealer = client.getRole() == AccountRole.DEALER;
         if (random.nextDouble() < moveProbability) {
