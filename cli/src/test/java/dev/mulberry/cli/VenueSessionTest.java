@@ -49,7 +49,7 @@ class VenueSessionTest {
                 .build());
         cluster.waitUntilReady(Duration.ofMinutes(2));
         runSuccessfully("instruments load "
-                + writeFile("instruments.csv", "symbol\nTRADED\nREPEATED\nHALTED\nLIMITED\nEXAMPLE\nEMPTY\n"));
+                + writeFile("instruments.csv", "symbol\nTRADED\nREPEATED\nHALTED\nCLOSED\nLIMITED\nEXAMPLE\nEMPTY\n"));
         runSuccessfully("accounts load "
                 + writeFile(
                         "accounts.csv",
@@ -105,6 +105,24 @@ class VenueSessionTest {
         runSuccessfully("accounts limit pension --max-quantity 9");
 
         assertFails(order, "OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    void aCloseEndsDayOrdersAndCanCancelPostings() {
+        String post = "post CLOSED --side sell --price 1 --quantity 7" + asDealer;
+        String order = "order CLOSED --side buy --price 1 --quantity 7 --time-in-force day" + asTrader;
+        runSuccessfully(order);
+        runSuccessfully("close");
+
+        assertFails(post, "HALTED");
+        runSuccessfully("resume --all");
+        runSuccessfully(post);
+        assertThat(runSuccessfully(order)).contains("FILL");
+
+        runSuccessfully(post);
+        runSuccessfully("close --cancel-postings");
+        runSuccessfully("resume --all");
+        assertThat(runSuccessfully(order)).contains("RESTING").doesNotContain("FILL ");
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Generates a session's request ids from the wall clock in microseconds. A cancel, mass cancel or amend acts only on lower ids,
+ * Generates a session's request ids from the wall clock in microseconds. An amend just below the id of an applied one is stale,
  * and another process of the account may have a faster clock. So the clock gets an offset that keeps it ahead of the ids in
  * the account's reports. Thread-safe.
  */

@@ -50,6 +50,32 @@ class AmendTest extends ThreeSiteFixture {
     }
 
     @Test
+    void hugeIdOfAnotherProcessSupersedesNoLaterAmend() {
+        offerEverywhere(a, 90);
+
+        a.amend(Long.MAX_VALUE - 2, 1, PRICE + 1, UNCHANGED);
+        a.amend(2, 1, PRICE + 2, UNCHANGED);
+        a.amend(Long.MAX_VALUE - 1, 1, PRICE + 3, UNCHANGED);
+        b.amend(3, 1, PRICE + 4, UNCHANGED);
+        venue.advancePastTimeouts();
+
+        assertThat(b.findEvents(EventType.REPRICED)).hasSize(4);
+    }
+
+    @Test
+    void amendThatAPartitionHeldUpIsStaleAtAnyDistance() {
+        offerEverywhere(a, 90);
+        venue.setIsolated(b.site, true);
+
+        b.amend(2, 1, PRICE + 1, UNCHANGED);
+        venue.advance(3000);
+        a.amend(1_000_000_000, 1, PRICE + 2, UNCHANGED);
+        healSite(b);
+
+        assertThat(b.findLastAnswer(2).getReason()).isEqualTo(Reason.STALE_AMEND);
+    }
+
+    @Test
     void scenario14OlderAmendFromAnotherSiteIsRejectedOnArrival() {
         offerAtHomeOnly(a, 100);
 

@@ -25,6 +25,9 @@ import java.util.random.RandomGenerator;
 final class RequestGenerator {
     static final int ORDERS_PER_DEALER_REQUEST = 25;
 
+    /** Half of the mass cancels have an id below this, as if they came from a process that counts its ids. */
+    private static final long COUNTER_ID_LIMIT = 1L << 36;
+
     private static final int HOT_INSTRUMENT_PERCENT = 30;
     private static final int MAX_TARGET_COUNT = 256;
     private static final int PRICE_LEVEL_COUNT = 4;
@@ -124,7 +127,8 @@ final class RequestGenerator {
         // A target that stays in the list is cancelled again, or amended after its cancel.
         Target target = random.nextInt(10) == 0 ? targets.get(index) : targets.remove(index);
         return random.nextInt(200) == 0
-                ? new MassCancel(requestId, target.instrument())
+                ? new MassCancel(
+                        random.nextBoolean() ? requestId : requestId % COUNTER_ID_LIMIT + 1, target.instrument())
                 : new Cancel(requestId, target.instrument(), target.requestId());
     }
 

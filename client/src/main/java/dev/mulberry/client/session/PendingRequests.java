@@ -12,6 +12,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestIdOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +177,8 @@ final class PendingRequests {
             acceptedMassCancelsByScope.merge(
                     Optional.ofNullable(massCancel.instrument()),
                     massCancel,
-                    BinaryOperator.maxBy(Comparator.comparingLong(Request::requestId)));
+                    (known, accepted) ->
+                            RequestIdOrder.isEarlier(accepted.requestId(), known.requestId()) ? known : accepted);
             if (!entry.acceptanceReported) {
                 listener.onMassCancelAccepted(massCancel);
             }

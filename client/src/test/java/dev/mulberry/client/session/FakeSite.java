@@ -24,6 +24,7 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
+import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -83,6 +84,7 @@ final class FakeSite implements Connector {
         final int nodeIndex;
         final Listener listener;
         final FrameWriter output = new FrameWriter();
+        final List<Long> withdrawnIds = new ArrayList<>();
         final List<Long> requestIds = new ArrayList<>();
         final List<Integer> templateIds = new ArrayList<>();
         final List<Long> unconfirmedPositions = new ArrayList<>();
@@ -202,6 +204,8 @@ final class FakeSite implements Connector {
                     requestIds.add(frame.decode(new CancelDecoder()).requestId());
                 case MassCancelDecoder.TEMPLATE_ID ->
                     requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
+                case WithdrawRequestDecoder.TEMPLATE_ID ->
+                    withdrawnIds.add(frame.decode(new WithdrawRequestDecoder()).targetRequestId());
                 case LimitReportsDecoder.TEMPLATE_ID ->
                     reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
                 case BookQueryDecoder.TEMPLATE_ID ->

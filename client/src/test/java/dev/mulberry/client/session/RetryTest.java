@@ -93,6 +93,19 @@ class RetryTest extends SessionFixture {
     }
 
     @Test
+    void aMassCancelNamesTheEarlierRequestsThatWereLostWithAConnection() {
+        sendOrder(1);
+        sendOrder(2);
+        sendOrder(4);
+        killActiveNode();
+        site.getActive().sendReport(1, 10, report -> report.reportType(ReportType.RESTING));
+
+        sendRequest(MassCancel.ofAllInstruments(3));
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(2L);
+    }
+
+    @Test
     void theNewestMassCancelIsRepeatedWhicheverWasAcceptedLast() {
         sendRequest(MassCancel.ofAllInstruments(1));
         sendRequest(MassCancel.ofAllInstruments(2));

@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestIdOrder;
 
 /**
  * Applies an event of any origin. It never appends one: whatever this site owes in response is queued for review.
@@ -114,7 +115,7 @@ final class Ledger {
 
     private void applyReductionStarted(int origin, long index, Event event) {
         int posting = requireTarget(event);
-        postings.raiseLastAmendId(posting, event.getRequestId());
+        recordAmendId(posting, event.getRequestId());
         escrow.setFlag(posting, Postings.FLAG_FROZEN, true);
         pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
         pending.add(PendingRequests.KIND_REDUCTION, origin, index, origin, event);
@@ -133,8 +134,17 @@ final class Ledger {
         boolean endsReduction = frozen && event.getType() == EventType.AMENDED;
         pending.removeAnswered(
                 endsReduction ? PendingRequests.KIND_REDUCTION : PendingRequests.KIND_FORWARDED_AMEND, origin, event);
-        postings.raiseLastAmendId(posting, event.getRequestId());
+        recordAmendId(posting, event.getRequestId());
         escrow.amendPosting(posting, origin, event);
+    }
+
+    private void recordAmendId(int posting, long requestId) {
+        boolean keepsHighest = state.controls().getRulesVersion() < Withdrawals.FIRST_RULES_VERSION;
+        long lastAmendId = postings.getLastAmendId(posting);
+        // A reduction can become final after a later change of the price.
+        if (keepsHighest ? requestId > lastAmendId : !RequestIdOrder.isEarlier(requestId, lastAmendId)) {
+            postings.setLastAmendId(posting, requestId);
+        }
     }
 
     private void applyCancelPending(int origin, long index, Event event) {

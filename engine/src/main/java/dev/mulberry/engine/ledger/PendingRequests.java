@@ -56,6 +56,7 @@ public final class PendingRequests extends RequestRows {
     private static final int REQUEST_ID = LAYOUT.addLong();
     private static final int PRICE = LAYOUT.addLong();
     private static final int QUANTITY = LAYOUT.addLong();
+    private static final int TIMESTAMP = LAYOUT.addLong();
 
     private static final int WAIT_INDEX = 1;
     private static final int WAIT_WIDTH = 2;
@@ -113,6 +114,11 @@ public final class PendingRequests extends RequestRows {
 
     public long getPrice(int request) {
         return table.get(request, PRICE);
+    }
+
+    /** Returns the timestamp of a forwarded amend's event, or 0 if it predates rules version 4. */
+    public long getTimestamp(int request) {
+        return table.get(request, TIMESTAMP);
     }
 
     public long getQuantity(int request) {
@@ -258,6 +264,9 @@ public final class PendingRequests extends RequestRows {
         if (overflows) {
             setFlag(request, FLAG_OVERFLOWED, true);
             overflow.addRequest(request, event, isTombstone(request));
+        }
+        if (controls.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+            table.set(request, TIMESTAMP, event.getTimestamp());
         }
         queueReview(request);
         return request;

@@ -289,8 +289,8 @@ public final class Postings extends RequestRows {
         table.addInt(posting, FLAGS, (site - getHome(posting)) << HOME_SHIFT);
     }
 
-    void raiseLastAmendId(int posting, long requestId) {
-        table.set(posting, LAST_AMEND_ID, Math.max(getLastAmendId(posting), requestId));
+    void setLastAmendId(int posting, long requestId) {
+        table.set(posting, LAST_AMEND_ID, requestId);
     }
 
     /** With minimums, less of one posting can make an order fillable too. */

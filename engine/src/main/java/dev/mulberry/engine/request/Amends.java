@@ -12,10 +12,13 @@ import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestIdOrder;
 
 /**
  * Takes an amend from its acceptance to its final answer. Only the home executes amends, which puts them in one order.
@@ -24,6 +27,9 @@ import dev.mulberry.protocol.Reason;
  * its share alone and releases its reserve into it, so the home can then retire from that share directly.
  */
 final class Amends {
+    /** Far above the time that a forward takes between connected sites, whatever their clocks. */
+    private static final long MAX_PROMPT_FORWARD_NANOS = 2000 * ShardClock.NANOS_PER_MILLI;
+
     private final ShardState state;
     private final Postings postings;
     private final Membership membership;
@@ -110,13 +116,26 @@ final class Amends {
         if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
             return Reason.TARGET_CLOSED;
         }
-        if (amend.requestId <= postings.getLastAmendId(posting)) {
+        if (isStale(amend, postings.getLastAmendId(posting))) {
             return Reason.STALE_AMEND;
         }
         long increase = amend.quantity - escrow.getPostedQuantity(posting);
         return increase > 0 && !rules.canIssue(postings.getBook(posting), increase)
                 ? Reason.QUANTITY_LIMIT
                 : Reason.NONE;
+    }
+
+    /**
+     * Ids order only the amends of one sender, so another process's larger id supersedes nothing. An amend that a partition held up
+     * can be any distance behind its sender's later ones.
+     */
+    private boolean isStale(Request amend, long lastAmendId) {
+        boolean wasDelayed = amend.pendingTimestamp != Request.NOT_PENDING
+                && state.clock().getLastTimestamp() - amend.pendingTimestamp > MAX_PROMPT_FORWARD_NANOS;
+        if (wasDelayed || state.controls().getRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
+            return amend.requestId <= lastAmendId;
+        }
+        return amend.requestId == lastAmendId || RequestIdOrder.isEarlier(amend.requestId, lastAmendId);
     }
 
     /** Ends any pending reduction. If {@code amend} names no price, it takes over the reduction's. */

@@ -10,6 +10,8 @@ import dev.mulberry.protocol.Reason;
 
 /** The client request being run. The instance is reused; an argument that its kind lacks is 0. */
 final class Request {
+    static final long NOT_PENDING = -1;
+
     int accountId;
     long requestId;
     int instrumentId;
@@ -22,6 +24,9 @@ final class Request {
 
     /** A posting's suspension timeout or an order's quota wait. */
     int timeoutMillis;
+
+    /** The timestamp of the event that made the request pending, or {@link #NOT_PENDING}. */
+    long pendingTimestamp;
 
     /** See {@link EventField#FORWARDER}. */
     private int forwarder;
@@ -38,6 +43,7 @@ final class Request {
         minQuantity = 0;
         timeoutMillis = 0;
         forwarder = 0;
+        pendingTimestamp = NOT_PENDING;
         return this;
     }
 
@@ -48,6 +54,7 @@ final class Request {
                 pending.getInstrumentId(row),
                 pending.getTargetRequestId(row));
         forwarder = pending.getForwarder(row);
+        pendingTimestamp = pending.getTimestamp(row);
         price = pending.getPrice(row);
         quantity = pending.getQuantity(row);
         return this;

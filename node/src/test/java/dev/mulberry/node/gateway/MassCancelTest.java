@@ -5,10 +5,15 @@ import static dev.mulberry.node.gateway.FakeVenue.SITE_A;
 import static dev.mulberry.protocol.ReportType.POSTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.WithdrawRequestEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MassCancelTest extends VenueFixture {
     private final FakeClient guarded = connectGuarded("a3");
@@ -32,6 +37,69 @@ class MassCancelTest extends VenueFixture {
         venue.runMillis(100);
         assertThat(guarded.getTemplateIds()).containsOnlyOnce(MassCancelAcceptedDecoder.TEMPLATE_ID);
         assertThat(countGuardedPostings()).isZero();
+    }
+
+    @Test
+    void rejectsAnEarlierRequestOfItsOwnSessionOnly() {
+        sendMassCancel(guarded, 10);
+        guarded.post(8, 2, 30);
+        FakeClient otherProcess = connectGuarded("a1");
+        otherProcess.post(9, 2, 30);
+        venue.runMillis(30);
+
+        assertThat(leader.getEngine().getPostingQuotas(2, 0, 10))
+                .extracting(PostingQuota::requestId)
+                .containsExactly(9L);
+        assertThat(guarded.getReportTypes()).containsOnlyOnce(ReportType.REJECTED);
+    }
+
+    @Test
+    void aHugeIdDoesNotBarItsSession() {
+        sendMassCancel(guarded, Long.MAX_VALUE - 1);
+        guarded.post(3, 2, 30);
+        venue.runMillis(30);
+
+        assertThat(countGuardedPostings()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void aRefusedRequestCannotBeRetriedOnAnotherConnection(int millisBeforeMassCancel) {
+        leader.stamping = false;
+        guarded.post(3, 2, 30);
+        venue.runMillis(millisBeforeMassCancel);
+        sendMassCancel(guarded, 4);
+        leader.stamping = true;
+        FakeClient reconnected = reconnect(guarded, "a1", "dealer-2");
+        reconnected.post(3, 2, 30);
+        venue.runMillis(50);
+
+        assertThat(reconnected.getReportTypes()).contains(ReportType.REJECTED).doesNotContain(POSTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOldIdIsARepeatOnlyOnAResumedConnection(boolean resumed) {
+        sendMassCancel(guarded, 3);
+        guarded.post(4, 2, 30);
+        venue.runMillis(21_000);
+        FakeClient second = venue.openConnection("a1").logOn("dealer-2", SECRET);
+        sendMassCancel(resumed ? second.resumeFrom(guarded) : second.subscribe(0, false), 3);
+
+        assertThat(countGuardedPostings()).isEqualTo(resumed ? 1 : 0);
+    }
+
+    @Test
+    void aWithdrawnRequestNeverRuns() {
+        guarded.sendMessage(
+                new WithdrawRequestEncoder(),
+                request -> request.massCancelId(4).instrumentId(2).targetRequestId(3));
+        venue.runMillis(30);
+        connectGuarded("a1").post(3, 2, 30);
+        venue.runMillis(30);
+
+        assertThat(guarded.getReportTypes()).containsExactly(POSTED, POSTED, ReportType.REJECTED);
+        assertThat(guarded.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
     }
 
     @Test
@@ -60,6 +128,12 @@ class MassCancelTest extends VenueFixture {
         leader.electLeader();
         venue.runMillis(3500);
         assertThat(countGuardedPostings()).isZero();
+    }
+
+    private void sendMassCancel(FakeClient client, long requestId) {
+        client.sendMessage(
+                new MassCancelEncoder(), request -> request.requestId(requestId).instrumentId(-1));
+        venue.runMillis(100);
     }
 
     private FakeClient connectGuarded(String nodeName) {
