@@ -300,7 +300,7 @@ class FindingsTest {
                 () -> {
                     Post post = builder.addPosting(SITE_A, 5);
                     builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
-                    builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+                    builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
                 };
             case MASS_CANCEL_SPARES_LATER_ONES -> this::cancelPostingByEarlierMassCancel;
             case CLOSE_ENDS_ORDERS ->

@@ -80,13 +80,13 @@ class MassCancelTest extends VenueFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anOldIdIsARepeatOnlyOnAResumedConnection(boolean resumed) {
-        sendMassCancel(guarded, 3);
-        guarded.post(4, 2, 30);
+        sendMassCancel(dealer, 3);
+        dealer.post(4, 0, 30);
         venue.runMillis(21_000);
-        FakeClient second = venue.openConnection("a1").logOn("dealer-2", SECRET);
-        sendMassCancel(resumed ? second.resumeFrom(guarded) : second.subscribe(0, false), 3);
+        FakeClient second = venue.openConnection("a1").logOn("dealer-1", SECRET);
+        sendMassCancel(resumed ? second.resumeFrom(dealer) : second.subscribe(0, false), 3);
 
-        assertThat(countGuardedPostings()).isEqualTo(resumed ? 1 : 0);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(resumed ? 1 : 0);
     }
 
     @Test
