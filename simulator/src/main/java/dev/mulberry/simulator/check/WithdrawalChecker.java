@@ -25,6 +25,9 @@ final class WithdrawalChecker {
     /** The repeat of a mass cancel runs again once its scope has had this many others. */
     private static final int REMEMBERED_MASS_CANCEL_COUNT = 8;
 
+    /** A mass cancel can commit seconds after it was stamped, and spares what was stamped over this much later. */
+    private static final long MAX_LEAD_NANOS = 1_000_000_000;
+
     private record MassCancel(int shard, int accountId, int instrumentId, long requestId) {
         boolean hasScope(int otherAccountId, int otherInstrumentId) {
             return accountId == otherAccountId
@@ -37,10 +40,11 @@ final class WithdrawalChecker {
         /** The sequence number at which the site first applied each mass cancel. */
         final Map<MassCancel, Long> sequencesByMassCancel = new LinkedHashMap<>();
 
+        final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
         long closeSequence;
     }
 
-    private record Start(View view, long sequence) {}
+    private record Start(View view, long sequence, long timestamp) {}
 
     private final Map<ViewKey, View> views = new HashMap<>();
     private final Map<RequestKey, Start> starts = new HashMap<>();
@@ -57,10 +61,12 @@ final class WithdrawalChecker {
         if (event.getType() == EventType.MASS_CANCELLED) {
             addMassCancel(
                     viewKey,
+                    event,
                     new MassCancel(shard, event.getAccountId(), event.getInstrumentId(), event.getRequestId()));
         } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
             addMassCancel(
                     viewKey,
+                    event,
                     new MassCancel(shard, ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS, event.get(EventField.EPOCH)));
         }
     }
@@ -71,7 +77,7 @@ final class WithdrawalChecker {
         Event event = committed.event();
         RequestKey key = new RequestKey(event.getAccountId(), event.getRequestId());
         if (RequestChecker.isStart(event)) {
-            starts.put(key, new Start(view, ++sequence));
+            starts.put(key, new Start(view, ++sequence, event.getTimestamp()));
             checkNotCovered(view, key, key.accountId(), committed);
         }
         switch (event.getType()) {
@@ -101,7 +107,9 @@ final class WithdrawalChecker {
     private void checkNotCovered(View view, RequestKey target, int scopeAccountId, CommittedEvent committed) {
         for (MassCancel massCancel : view.sequencesByMassCancel.keySet()) {
             if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
-                boolean wasLive = getStart(target).sequence() < firstSequencesByMassCancel.getOrDefault(massCancel, 0L);
+                boolean wasLive = getStart(target).sequence() < firstSequencesByMassCancel.getOrDefault(massCancel, 0L)
+                        && getStart(target).timestamp() - view.timestampsByMassCancel.getOrDefault(massCancel, 0L)
+                                <= MAX_LEAD_NANOS;
                 boolean wasInFlight =
                         scopeAccountId != ALL_ACCOUNTS && requests.precedesInSession(target, massCancel.requestId());
                 require(!wasLive && !wasInFlight, "%s follows %s, which covers %s", committed, massCancel, target);
@@ -135,7 +143,8 @@ final class WithdrawalChecker {
                 > REMEMBERED_MASS_CANCEL_COUNT;
     }
 
-    private void addMassCancel(ViewKey viewKey, MassCancel massCancel) {
+    private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
+        getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, event.getTimestamp());
         firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
         getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
     }
