@@ -40,7 +40,10 @@ final class InvariantChecker {
     void checkEvent(int origin, Event event) {
         if (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST)) {
             checkExecution(event, event.getRequestId(), true);
-        } else if (event.getType() == EventType.CANCELLED && event.getReason() == Reason.UNKNOWN_TARGET) {
+        } else if (event.getType() == EventType.CANCELLED
+                && event.getReason() == Reason.UNKNOWN_TARGET
+                && event.get(EventField.FILLED_QUANTITY) == 0) {
+            // Without a total, the event is of rules version 3 and is reported as OUTCOME_UNKNOWN.
             checkExecution(event, event.getTargetRequestId(), false);
         }
         switch (event.getType()) {

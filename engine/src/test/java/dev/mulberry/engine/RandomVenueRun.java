@@ -50,6 +50,7 @@ final class RandomVenueRun {
     private final TestVenue venue;
     private final List<Target> targets = new ArrayList<>();
     private final List<CreatedEvent> createdEvents = new ArrayList<>();
+    private final int[] upgradeSteps = new int[MAX_SITE_COUNT];
     private final PolicySettings policy;
     private final boolean usesMinimums;
 
@@ -78,9 +79,18 @@ final class RandomVenueRun {
         venue.getSites().forEach(site -> prepareSite(site, 0));
     }
 
+    /** Makes each site start under rules version 3, and change to the newest version at a step of its own. */
+    RandomVenueRun withUpgrade() {
+        Arrays.setAll(upgradeSteps, _ -> random.nextInt(STEP_COUNT));
+        return this;
+    }
+
     /** Runs and checks everything, and returns the types of the events that occurred. */
     Set<EventType> run() {
         for (int step = 0; step < STEP_COUNT; step++) {
+            for (TestSite site : venue.getSites()) {
+                site.rulesVersion = step < upgradeSteps[site.site] ? 3 : EntryWriter.MAX_RULES_VERSION;
+            }
             sendRequest(venue.getSite(random.nextInt(MAX_SITE_COUNT)));
             injectFault();
             venue.advance(random.nextInt(4) * TestVenue.TICK_MILLIS);

@@ -1,6 +1,7 @@
 package dev.mulberry.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.engine.event.Event;
@@ -35,6 +36,15 @@ class RandomVenueTest {
             assertThat(reachedTypes)
                     .isEqualTo(EnumSet.complementOf(EnumSet.of(
                             EventType.PROXY_JOIN_VOTE, EventType.MASS_CANCEL_ACCEPTED, EventType.FRONTIER_MARKER)));
+        }
+    }
+
+    @Test
+    void conservesQuotaAndConvergesWhileSitesChangeTheirRulesVersion() {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 4); seed++) {
+            assertThatCode(new RandomVenueRun(seed).withUpgrade()::run)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
         }
     }
 
