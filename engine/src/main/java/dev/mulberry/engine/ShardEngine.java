@@ -1,8 +1,8 @@
 package dev.mulberry.engine;
 
 import dev.mulberry.engine.event.Event;
-import dev.mulberry.engine.ledger.Format1Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
@@ -29,22 +29,27 @@ public final class ShardEngine {
     private final WaitingOrders orders;
     private final EntryProcessor processor;
     private final ShardQueries queries;
+    private final EngineMemory memory;
 
     public ShardEngine(EngineSettings settings, EngineListener listener) {
         state = ShardState.createEmpty(settings);
         orders = new WaitingOrders(state.store(), state.books());
         processor = new EntryProcessor(state, orders, listener);
         queries = new ShardQueries(state);
+        memory = new EngineMemory(
+                state.store().getRowMeter(),
+                state.postings(),
+                orders,
+                state.pending(),
+                processor.getLifecycle().getDeferredCancelRows(),
+                state.requests()::getCount);
     }
 
     /** Builds an engine from the output of {@link StateSnapshot#writeTo}, reading no byte beyond it. */
     public static ShardEngine readSnapshot(EngineSettings settings, EngineListener listener, InputStream input)
             throws IOException {
         ShardEngine engine = new ShardEngine(settings, listener);
-        Format1Postings format1Postings = new Format1Postings(engine.state);
-        if (engine.state.store().restore(input) == 1) {
-            format1Postings.convertRows();
-        }
+        SnapshotLoader.restoreState(engine.state, input);
         return engine;
     }
 
@@ -61,6 +66,10 @@ public final class ShardEngine {
     /** Returns whether a snapshot is neither written nor closed. Such a snapshot slows every write and holds memory. */
     public boolean hasOpenSnapshot() {
         return state.store().hasOpenSnapshot();
+    }
+
+    public EngineMemory getMemory() {
+        return memory;
     }
 
     public EngineSettings getSettings() {

@@ -61,6 +61,21 @@ class RequestTest {
     }
 
     @Test
+    void idleShardEvictsABurstOnceItHasExpired() {
+        TestSite small = new TestSite(new EngineSettings(0, 1, 8, 1 << 16, 20_000_000_000L, 1));
+        LongStream.rangeClosed(1, 20_000).forEach(requestId -> small.buy(requestId, TimeInForce.IOC, 1));
+
+        small.nowNanos = 20_000_000_000L;
+        small.runDueWork();
+        assertThat(small.engine.getMemory().retainedRequestCount().getAsInt()).isEqualTo(20_000);
+
+        small.nowNanos = 24_000_000_000L;
+        small.runDueWork();
+        assertThat(small.engine.getMemory().retainedRequestCount().getAsInt()).isBetween(4000, 4104);
+        assertThat(small.engine.getNextDeadlineNanos()).isEqualTo(ShardEngine.NO_DEADLINE);
+    }
+
+    @Test
     void fullShardRefusesPostingsAndAcceptsCancels() {
         TestSite small = new TestSite(new EngineSettings(0, 1, 8, 8, 0, 1));
         small.offer(1, 1);

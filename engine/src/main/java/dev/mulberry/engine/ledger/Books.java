@@ -22,6 +22,7 @@ public final class Books {
     private static final int FORMAT_1_POSTING_ROOT = LAYOUT.addInt();
     private static final int ORDER_ROOT = LAYOUT.addInt();
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
+    private static final int RETIRED_QUANTITY = LAYOUT.addLong();
 
     private final KeyedRows rows;
     private final Table table;
@@ -70,9 +71,14 @@ public final class Books {
         return table.getInt(book, MINIMUM_COUNT) > 0;
     }
 
-    /** Returns all that was issued to the book's live postings, which bounds every sum over the book. */
+    /** Returns all that was issued to the book's live postings, modulo 2^64. */
     public long getIssuedQuantity(int book) {
         return table.get(book, ISSUED_QUANTITY);
+    }
+
+    /** Returns the sum of the totals of the book's live postings, which bounds every other sum over the book. */
+    public long getPostedQuantity(int book) {
+        return getIssuedQuantity(book) - table.get(book, RETIRED_QUANTITY);
     }
 
     /** Notes that quantity appeared at some site or price, so waiting orders and the policy should look again. */
@@ -115,6 +121,10 @@ public final class Books {
 
     void addIssuedQuantity(int book, long delta) {
         table.add(book, ISSUED_QUANTITY, delta);
+    }
+
+    void addRetiredQuantity(int book, long delta) {
+        table.add(book, RETIRED_QUANTITY, delta);
     }
 
     void addMinimumCount(int book, int delta) {

@@ -200,6 +200,7 @@ public final class Escrow {
         if (hasUndecidedMove(posting)) {
             throw createViolation(posting, "closed with an undecided park or release");
         }
+        postings.addRetiredQuantity(posting, -getRetired(posting));
         for (int balance = SHARES; balance < LOCKED_SHARE; balance++) {
             moveBalance(posting, balance, RETIRED, getBalance(posting, balance));
         }
@@ -229,7 +230,9 @@ public final class Escrow {
         long increase = 0;
         if (amended.getType() == EventType.AMENDED) {
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
-                moveBalance(posting, SHARES + site, RETIRED, amended.get(EventField.getQuantityField(site)));
+                long retired = amended.get(EventField.getQuantityField(site));
+                moveBalance(posting, SHARES + site, RETIRED, retired);
+                postings.addRetiredQuantity(posting, retired);
             }
             increase = requireNonNegative(posting, amended.get(EventField.QUANTITY) - getPostedQuantity(posting));
             issueQuantity(posting, increase);

@@ -281,6 +281,10 @@ public final class Postings extends RequestRows {
         books.addIssuedQuantity(getBook(posting), delta);
     }
 
+    void addRetiredQuantity(int posting, long delta) {
+        books.addRetiredQuantity(getBook(posting), delta);
+    }
+
     void setFlag(int posting, int flag, boolean value) {
         table.setBits(posting, FLAGS, flag, value);
     }

@@ -2,12 +2,18 @@ package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.StateStore;
 
 /** Rows keyed by (account, instrument, request id), which is how every request and event names its target. */
 public class RequestRows extends KeyedRows {
+    private final RowMeter meter;
+
+    @SuppressWarnings("this-escape") // The meter only stores the reference.
     protected RequestRows(StateStore store, String name, RowLayout layout) {
         super(store, name, layout);
+        meter = store.getRowMeter();
+        meter.addPool(this, this::getAccountId);
     }
 
     /** Returns a row with the key, or {@code NO_ROW}. {@link #findNext} gives any others. */
@@ -23,7 +29,14 @@ public class RequestRows extends KeyedRows {
         return (int) getFirstKey(row);
     }
 
+    @Override
+    public final void deleteRow(int row) {
+        meter.addRows(getAccountId(row), -1);
+        super.deleteRow(row);
+    }
+
     protected final int insertRequest(int accountId, long requestId, int instrumentId) {
+        meter.addRows(accountId, 1);
         return insertRow(packIds(accountId, instrumentId), requestId);
     }
 

@@ -34,6 +34,14 @@ public final class RequestTable {
         EVICTED
     }
 
+    public static final int IDLE_EVICTION_RULES_VERSION = 4;
+
+    /** An idle table keeps up to this many expired entries beyond its minimum. */
+    private static final int IDLE_SURPLUS_COUNT = 4096;
+
+    /** In units of entry time. A new request evicts entries one unit after they expire, so a busy shard needs no timer. */
+    private static final int IDLE_EVICTION_DELAY = 3;
+
     private static final int HIGHEST_ID = 0;
     private static final int HIGHEST_EVICTED_ID = 1;
 
@@ -104,6 +112,29 @@ public final class RequestTable {
             return Status.CANCELLED;
         }
         return ((value ^ argumentHash) & FINGERPRINT_MASK) == 0 ? Status.DUPLICATE : Status.ID_REUSED;
+    }
+
+    /** Returns the shard time from which {@link #evictExpired} frees the memory of a burst that no request has followed. */
+    public long getIdleEvictionNanos() {
+        if (entries.getCount() <= settings.minRetainedRequests() + IDLE_SURPLUS_COUNT
+                || controls.getRulesVersion() < IDLE_EVICTION_RULES_VERSION) {
+            return Long.MAX_VALUE;
+        }
+        return ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT)
+                + settings.requestRetentionNanos();
+    }
+
+    /** Evicts one batch of expired entries at most, and returns their number. */
+    public int evictExpired() {
+        int count = 0;
+        for (; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
+            evictOldest(/* mayRenew= */ true);
+        }
+        return count;
+    }
+
+    public int getCount() {
+        return entries.getCount();
     }
 
     public void prefetchAccount(int accountId) {
@@ -210,9 +241,7 @@ public final class RequestTable {
     }
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
-        for (int count = 0; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
-            evictOldest(/* mayRenew= */ true);
-        }
+        evictExpired();
         for (int count = 0; entries.getCount() == settings.maxRetainedRequests(); count++) {
             evictOldest(count < MAX_RENEWALS_PER_APPEND);
         }

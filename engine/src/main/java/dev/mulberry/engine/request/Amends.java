@@ -119,10 +119,7 @@ final class Amends {
         if (isStale(amend, postings.getLastAmendId(posting))) {
             return Reason.STALE_AMEND;
         }
-        long increase = amend.quantity - escrow.getPostedQuantity(posting);
-        return increase > 0 && !rules.canIssue(postings.getBook(posting), increase)
-                ? Reason.QUANTITY_LIMIT
-                : Reason.NONE;
+        return rules.canAmendTotal(posting, amend.quantity) ? Reason.NONE : Reason.QUANTITY_LIMIT;
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.request;
 
+import dev.mulberry.engine.state.RowMeter;
+import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 
@@ -20,9 +22,16 @@ final class DeferredCancels {
     private static final int TARGET_REQUEST_ID = 4;
 
     private final RowQueue queue;
+    private final RowMeter meter;
 
     DeferredCancels(StateStore store) {
         queue = new RowQueue(store, "deferredCancels.queue", TARGET_REQUEST_ID + 1);
+        meter = store.getRowMeter();
+        meter.addPool(queue.getPool(), row -> queue.getInt(row, ACCOUNT_ID));
+    }
+
+    RowPool getRows() {
+        return queue.getPool();
     }
 
     int getCount() {
@@ -30,6 +39,7 @@ final class DeferredCancels {
     }
 
     void append(int kind, Request cancel) {
+        meter.addRows(cancel.accountId, 1);
         int row = queue.append(kind);
         queue.set(row, ACCOUNT_ID, cancel.accountId);
         queue.set(row, REQUEST_ID, cancel.requestId);
@@ -45,6 +55,7 @@ final class DeferredCancels {
                 queue.get(row, REQUEST_ID),
                 queue.getInt(row, INSTRUMENT_ID),
                 queue.get(row, TARGET_REQUEST_ID));
+        meter.addRows(cancel.accountId, -1);
         return (int) queue.removeHead();
     }
 }

@@ -13,6 +13,7 @@ import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Scalar;
 
@@ -170,7 +171,9 @@ public final class Lifecycle {
                 || pendingScan.isActive()
                 || bookScan.isActive()
                 || remoteOrders.getScan().isActive();
-        return scanning || hasUnscannedTransition() ? 0 : maintenance.getNextScanNanos();
+        return scanning || hasUnscannedTransition()
+                ? 0
+                : Math.min(maintenance.getNextScanNanos(), state.requests().getIdleEvictionNanos());
     }
 
     private void runShardScanStep() {
@@ -187,9 +190,15 @@ public final class Lifecycle {
             remoteOrders.runScanStep();
         } else if (bookScan.isActive()) {
             state.books().markReplenished(bookScan.takeNextRow());
+        } else if (maintenance.getNextScanNanos() > state.clock().getShardTimeNanos()) {
+            state.budget().spendRows(state.requests().evictExpired());
         } else {
             restartScans();
         }
+    }
+
+    public RowPool getDeferredCancelRows() {
+        return deferredCancels.getRows();
     }
 
     Cancels getCancels() {

@@ -12,6 +12,11 @@ final class RequestRules {
     /** Three sites may each issue up to this much into a book concurrently, and the sum still fits a long. */
     private static final long MAX_BOOK_QUANTITY = 1000 * EngineSettings.MAX_QUANTITY;
 
+    /** Postings up to this total are exempt, so that no dealer can close a book. A full shard of them adds a fifth to it. */
+    private static final long MAX_EXEMPT_QUANTITY = 100_000_000_000L;
+
+    private static final int POSTED_QUANTITY_RULES_VERSION = 4;
+
     private final ShardState state;
 
     RequestRules(ShardState state) {
@@ -62,8 +67,24 @@ final class RequestRules {
         return changesNothing ? Reason.INVALID_ARGUMENT : Reason.NONE;
     }
 
-    /** Returns whether the book's sums stay in range if {@code quantity} more is issued into it. */
+    /** Returns whether the book's sums stay in range with a new posting of {@code quantity}. */
     boolean canIssue(int book, long quantity) {
-        return state.books().getIssuedQuantity(book) + quantity <= MAX_BOOK_QUANTITY;
+        return fitsBook(book, quantity, quantity);
+    }
+
+    /** Returns whether the balances of the posting and the sums of its book stay in range if its total becomes {@code total}. */
+    boolean canAmendTotal(int posting, long total) {
+        long increase = total - state.escrow().getPostedQuantity(posting);
+        return increase <= 0
+                || (state.escrow().getIssued(posting) + increase <= MAX_BOOK_QUANTITY
+                        && fitsBook(state.postings().getBook(posting), increase, total));
+    }
+
+    private boolean fitsBook(int book, long increase, long postingTotal) {
+        if (state.controls().getRulesVersion() < POSTED_QUANTITY_RULES_VERSION) {
+            return state.books().getIssuedQuantity(book) + increase <= MAX_BOOK_QUANTITY;
+        }
+        return postingTotal <= MAX_EXEMPT_QUANTITY
+                || state.books().getPostedQuantity(book) + increase <= MAX_BOOK_QUANTITY;
     }
 }

@@ -52,7 +52,7 @@ public class KeyedRows extends RowPool {
         return searchChain(table.getInt(row, NEXT_IN_BUCKET), getFirstKey(row), getSecondKey(row));
     }
 
-    public final void deleteRow(int row) {
+    public void deleteRow(int row) {
         int bucket = computeBucket(getFirstKey(row), getSecondKey(row));
         int previous = getChain(bucket);
         if (previous == row) {

@@ -19,6 +19,10 @@ public final class RowQueue {
         tail = store.createScalar(name + ".tail");
     }
 
+    public RowPool getPool() {
+        return pool;
+    }
+
     public boolean isEmpty() {
         return getHead() == NO_ROW;
     }

@@ -21,6 +21,11 @@ public final class StateStore {
     private final SortedMap<String, SmallTable> smallTables = new TreeMap<>();
     private final SortedMap<String, Scalar> scalars = new TreeMap<>();
     private final Map<String, Table> obsoleteTables = new HashMap<>();
+    private final RowMeter rowMeter = new RowMeter();
+
+    public RowMeter getRowMeter() {
+        return rowMeter;
+    }
 
     public Table createTable(String name, int width) {
         return addPart(tables, name, new Table(width));

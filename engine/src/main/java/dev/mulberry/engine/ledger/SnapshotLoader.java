@@ -1,0 +1,30 @@
+package dev.mulberry.engine.ledger;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Restores a shard's state from a snapshot, and derives what the snapshot's format lacks. */
+public final class SnapshotLoader {
+    private SnapshotLoader() {}
+
+    /** Fills {@code state}, which no entry has changed. */
+    public static void restoreState(ShardState state, InputStream input) throws IOException {
+        Format1Postings format1Postings = new Format1Postings(state);
+        int formatVersion = state.store().restore(input);
+        if (formatVersion == 1) {
+            format1Postings.convertRows();
+        }
+        if (formatVersion <= 2) {
+            sumRetiredQuantities(state.postings(), state.escrow());
+        }
+        state.store().getRowMeter().countRestoredRows();
+    }
+
+    private static void sumRetiredQuantities(Postings postings, Escrow escrow) {
+        for (int row = 1; row <= postings.getLastRow(); row++) {
+            if (postings.isLive(row)) {
+                postings.addRetiredQuantity(row, escrow.getRetired(row));
+            }
+        }
+    }
+}
