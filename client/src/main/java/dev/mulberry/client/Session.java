@@ -146,6 +146,11 @@ public final class Session implements AutoCloseable {
         return appendInstrumentPages(new ArrayList<>());
     }
 
+    /** Reads the current tick size, lot size, minimum quantity and state of one instrument. */
+    public CompletableFuture<InstrumentDetails> getInstrumentDetails(Instrument instrument) {
+        return fetchInstrumentDetails(instrument.symbol(), 0);
+    }
+
     /** Reads the best {@code depth} price levels of each side. */
     public CompletableFuture<Book> getBook(Instrument instrument, int depth) {
         return sendQuery(Queries.readBook(instrument, depth));
@@ -267,12 +272,16 @@ public final class Session implements AutoCloseable {
     }
 
     private CompletableFuture<Instrument> fetchInstrument(String symbol, int instrumentId) {
+        return fetchInstrumentDetails(symbol, instrumentId).thenApply(InstrumentDetails::instrument);
+    }
+
+    private CompletableFuture<InstrumentDetails> fetchInstrumentDetails(String symbol, int instrumentId) {
         return fetchInstrumentPage(symbol, instrumentId).thenApply(page -> {
             if (page.instruments().isEmpty()) {
                 String name = symbol.isEmpty() ? "with id " + instrumentId : "'" + symbol + "'";
                 throw new MulberryException(Reason.UNKNOWN_INSTRUMENT, "the venue has no instrument " + name);
             }
-            return page.instruments().get(0);
+            return page.details().get(0);
         });
     }
 

@@ -100,6 +100,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                     0,
                     PagedTask.createLazily(this::completeLogon));
         } else if (message != null) {
+            if (!venueSession.isDone() && channel.config().isAutoRead()) {
+                // Keeps a client that is not authenticated from taking more memory than its first read.
+                channel.config().setAutoRead(false);
+                venueSession.thenRun(() -> channel.config().setAutoRead(true));
+            }
             CompletableFuture<?> lookup = lookUpInstruments(message);
             steps.addTask(
                     () -> lookup,

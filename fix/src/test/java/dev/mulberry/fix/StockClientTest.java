@@ -3,7 +3,9 @@ package dev.mulberry.fix;
 import static dev.mulberry.fix.FixClient.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Prices;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,24 @@ class StockClientTest {
         dealer.expectMessage("35=y|320=one|560=0|393=1|893=Y|" + bond);
         dealer.expectMessage("35=y|320=missing|560=2");
         dealer.expectMessage("35=y|320=product|560=1");
+    }
+
+    @Test
+    void theSecurityListHasAnInstrumentsCurrentRulesAndState() throws Exception {
+        venue.getAdministration()
+                .defineInstruments(List.of(new InstrumentDefinition("RULED", Prices.parse("0.125"), 1000L, 5000L)))
+                .get();
+        dealer.sendMessage("x", "320=open|559=0|55=RULED");
+        assertThat(dealer.expectMessage("320=open|55=RULED|871=99|872=TickSize=0.125|561=1000|562=5000"))
+                .doesNotContain("HALTED");
+
+        venue.getAdministration().haltTrading("RULED").get();
+        dealer.sendMessage("x", "320=halted|559=0|55=RULED");
+        dealer.expectMessage("320=halted|58=HALTED");
+
+        venue.getAdministration().delistInstrument("RULED").get();
+        dealer.sendMessage("x", "320=delisted|559=0|55=RULED");
+        dealer.expectMessage("320=delisted|560=2|393=0");
     }
 
     @Test

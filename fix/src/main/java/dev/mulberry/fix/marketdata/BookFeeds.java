@@ -33,7 +33,7 @@ import quickfix.field.Text;
  * a slow client skips intermediate states instead of falling behind.
  */
 public final class BookFeeds {
-    static final int MAX_FEED_COUNT = 4096;
+    private static final int MAX_FEED_COUNT = 4096;
 
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(50);
     private static final String UNSUBSCRIBE = "2";

@@ -1,6 +1,7 @@
 package dev.mulberry.fix.marketdata;
 
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
@@ -8,29 +9,38 @@ import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundFields;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
-import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import quickfix.field.InstrAttribType;
+import quickfix.field.InstrAttribValue;
 import quickfix.field.LastFragment;
+import quickfix.field.MinTradeVol;
 import quickfix.field.MsgType;
+import quickfix.field.NoInstrAttrib;
 import quickfix.field.NoRelatedSym;
+import quickfix.field.RoundLot;
 import quickfix.field.SecurityListRequestType;
 import quickfix.field.SecurityReqID;
 import quickfix.field.SecurityRequestResult;
 import quickfix.field.SecurityResponseID;
 import quickfix.field.SubscriptionRequestType;
 import quickfix.field.Symbol;
+import quickfix.field.Text;
 import quickfix.field.TotNoRelatedSym;
 
 /** Answers SecurityListRequests from the venue's current list of instruments. */
 public final class SecurityLists {
     /** Keeps a fragment below the gateway's own limit for a message body. */
-    static final int FRAGMENT_INSTRUMENT_COUNT = 64;
+    private static final int FRAGMENT_INSTRUMENT_COUNT = 64;
 
     private static final String ONE_SYMBOL = "0";
     private static final String ALL_SECURITIES = "4";
-    private static final long INSTRUMENT_HEAP_BYTES = 160;
+    private static final int TEXT_ATTRIBUTE = 99;
+    private static final long INSTRUMENT_HEAP_BYTES = 192;
 
     private final Session venue;
     private final StepQueue steps;
@@ -47,7 +57,9 @@ public final class SecurityLists {
     /** Asks the venue only when the request's turn has come, so a session holds one list at a time. */
     public void onRequest(InboundMessage request) {
         CompletableFuture<Boolean> started = new CompletableFuture<>();
-        CompletableFuture<List<Instrument>> instruments = started.thenCompose(_ -> queryInstruments(request));
+        CompletableFuture<List<InstrumentDetails>> instruments = started.thenCompose(_ -> queryInstruments(request))
+                .thenApply(all ->
+                        all.stream().filter(details -> !details.delisted()).toList());
         steps.addTask(
                 () -> {
                     started.complete(true);
@@ -59,7 +71,7 @@ public final class SecurityLists {
                         : new Fragments(request, instruments.join())));
     }
 
-    private CompletableFuture<List<Instrument>> queryInstruments(InboundMessage request) {
+    private CompletableFuture<List<InstrumentDetails>> queryInstruments(InboundMessage request) {
         try {
             request.requireValue(
                     SecurityListRequestType.FIELD,
@@ -70,8 +82,10 @@ public final class SecurityLists {
                     SubscriptionRequestType.FIELD, "SubscriptionRequestType must be 0 (snapshot)", "", "0");
             return request.getText(SecurityListRequestType.FIELD).equals(ALL_SECURITIES)
                             || request.getSymbol().isEmpty()
-                    ? venue.listInstruments()
-                    : venue.findInstrument(request.parseSymbol()).thenApply(List::of);
+                    ? venue.listInstrumentDetails()
+                    : venue.findInstrument(request.parseSymbol())
+                            .thenCompose(venue::getInstrumentDetails)
+                            .thenApply(List::of);
         } catch (RequestRefusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -95,17 +109,30 @@ public final class SecurityLists {
                 .excludeFromResends();
     }
 
-    private static OutboundFields describeInstrument(Instrument instrument) {
-        return new OutboundFields().set(Symbol.FIELD, instrument.symbol());
+    /** FIX 4.4 has no field for a tick size, so it is a text attribute. */
+    private static OutboundFields describeInstrument(InstrumentDetails details) {
+        InstrumentRules rules = details.rules();
+        OutboundFields entry =
+                new OutboundFields().set(Symbol.FIELD, details.instrument().symbol());
+        if (rules.tickSize() != 0) {
+            entry.setGroup(
+                    NoInstrAttrib.FIELD,
+                    List.of(new OutboundFields()
+                            .set(InstrAttribType.FIELD, TEXT_ATTRIBUTE)
+                            .set(InstrAttribValue.FIELD, "TickSize=" + Prices.format(rules.tickSize()))));
+        }
+        return entry.set(RoundLot.FIELD, rules.lotSize() == 0 ? "" : rules.lotSize())
+                .set(MinTradeVol.FIELD, rules.minQuantity() == 0 ? "" : rules.minQuantity())
+                .set(Text.FIELD, details.halted() ? Reason.HALTED : "");
     }
 
     /** Sends one fragment per page. */
     private final class Fragments implements PagedTask {
         private final InboundMessage request;
-        private final List<Instrument> instruments;
+        private final List<InstrumentDetails> instruments;
         private int sentCount;
 
-        Fragments(InboundMessage request, List<Instrument> instruments) {
+        Fragments(InboundMessage request, List<InstrumentDetails> instruments) {
             this.request = request;
             this.instruments = instruments;
             memory.chargeBytes(INSTRUMENT_HEAP_BYTES * instruments.size());
@@ -113,7 +140,7 @@ public final class SecurityLists {
 
         @Override
         public boolean runPage() {
-            List<Instrument> fragment =
+            List<InstrumentDetails> fragment =
                     instruments.subList(sentCount, Math.min(instruments.size(), sentCount + FRAGMENT_INSTRUMENT_COUNT));
             sentCount += fragment.size();
             boolean last = sentCount == instruments.size();

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Splits a byte stream into messages with a correct BodyLength and CheckSum. Garbled bytes are skipped up to the next
- * BeginString, and the sequence gap then causes a resend. Only a garbled first message or an oversized one is an error.
+ * BeginString, and the sequence gap then causes a resend. A garbled first message or an oversized one is an error.
  */
 public final class FixFrameDecoder extends ByteToMessageDecoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixFrameDecoder.class);
@@ -25,9 +25,13 @@ public final class FixFrameDecoder extends ByteToMessageDecoder {
     private static final int MAX_HEADER_BYTES = 32;
     private static final int MAX_BODY_BYTES = 9_999;
 
+    /** Each one costs a pass over a whole body, and may advance by only a few bytes. */
+    private static final int MAX_WRONG_CHECKSUM_COUNT = 1_000;
+
     private final Matcher header = HEADER.matcher("");
     private boolean firstMessageReceived;
     private boolean garbledMessageLogged;
+    private int wrongChecksumCount;
 
     @Override
     @SuppressWarnings("JdkObsolete") // hitEnd tells an incomplete header from an invalid one.
@@ -56,6 +60,9 @@ public final class FixFrameDecoder extends ByteToMessageDecoder {
                 firstMessageReceived = true;
                 messages.add(text);
                 return;
+            }
+            if (++wrongChecksumCount > MAX_WRONG_CHECKSUM_COUNT) {
+                throw discardInput(input, "over " + MAX_WRONG_CHECKSUM_COUNT + " messages had a wrong CheckSum");
             }
         }
         skipGarbledBytes(context, input);

@@ -32,7 +32,7 @@ import quickfix.field.QuoteSetID;
  */
 final class QuoteTranslator {
     /** Bounds one step, because a message is consumed as a whole. */
-    static final int MAX_ENTRY_COUNT = 100;
+    private static final int MAX_ENTRY_COUNT = 100;
 
     /** Bounds the work of a report, which looks at all unanswered requests of its posting. */
     private static final int MAX_UNANSWERED_REPRICE_COUNT = 128;

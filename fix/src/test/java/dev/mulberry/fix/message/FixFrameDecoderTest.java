@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FixFrameDecoderTest {
     private static final String MESSAGE = FixText.frameBody("35=0|");
 
-    private final EmbeddedChannel channel = new EmbeddedChannel(new FixFrameDecoder());
+    private EmbeddedChannel channel = new EmbeddedChannel(new FixFrameDecoder());
 
     @Test
     void reassemblesMessagesFromSingleBytes() {
@@ -37,6 +37,13 @@ class FixFrameDecoderTest {
     }
 
     @Test
+    void refusesAConnectionWhoseChecksumsAreAlwaysWrong() {
+        assertThatThrownBy(() ->
+                        writeText(MESSAGE + MESSAGE.replace("35=0", "35=1").repeat(1001)))
+                .hasMessageContaining("wrong CheckSum");
+    }
+
+    @Test
     void keepsAMessageWholeThatHoldsAnotherAsData() {
         String outer = FixText.frameBody("35=A|95=" + MESSAGE.length() + "|96=" + MESSAGE + "|");
 
@@ -55,7 +62,7 @@ class FixFrameDecoderTest {
                 writeText(MESSAGE + new String(characters) + MESSAGE);
 
                 assertThat(channel.inboundMessages()).containsExactly(MESSAGE, MESSAGE);
-                channel.inboundMessages().clear();
+                channel = new EmbeddedChannel(new FixFrameDecoder());
             }
         }
     }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quickfix.SessionID;
 
@@ -125,6 +126,34 @@ class OrderStoreTest {
                     .map(order -> order.clOrdId() + " " + order.computeLeavesQuantity())
                     .containsExactly("offer 6");
             assertThat(orders.findQuote("BOND1", Side.SELL)).isEmpty();
+        }
+    }
+
+    /** Ids are times, so these are all older than the retention. */
+    @Test
+    @Timeout(60)
+    void deletesMoreExpiredRowsThanOneBatchHoldsAndKeepsThoseOfOpenOrders() throws Exception {
+        try (Store store = new Store(directory)) {
+            OrderStore orders = new OrderStore(store, SESSION);
+            for (lastId = 1; lastId <= 5_000; lastId++) {
+                orders.addRequest(createRequest());
+                orders.closeRequest(lastId);
+                orders.saveOrder(
+                        lastId == 7
+                                ? createOrderInDoubt()
+                                : createOrderInDoubt().withState(FixOrder.State.CANCELLED));
+            }
+
+            orders.deleteExpiredRows();
+            StoreFixtures.commitAndWait(store);
+
+            List<Long> remainingIds;
+            do {
+                Thread.sleep(20);
+                remainingIds = store.getReader()
+                        .queryRows(row -> row.getLong(1), "SELECT id FROM orders UNION ALL SELECT id FROM requests");
+            } while (remainingIds.size() != 2);
+            assertThat(remainingIds).containsOnly(7L);
         }
     }
 
