@@ -7,6 +7,7 @@ import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.feed.FeedService;
+import dev.mulberry.node.feed.ReadScheduler;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
 import dev.mulberry.node.identity.SiteIdentity;
@@ -141,8 +142,10 @@ public final class Node {
     }
 
     private void addShardLoop(LoopContext loop) throws IOException {
+        ReadScheduler reads = new ReadScheduler();
         loopsByAddress.put(
-                loop.getAddress(), new ShardLoop(context, loop, createReplicaHost(loop), this::createShardServices));
+                loop.getAddress(),
+                new ShardLoop(context, loop, createReplicaHost(loop), shard -> createShardServices(shard, reads)));
     }
 
     private void addGatewayLoop(LoopContext loop) {
@@ -155,10 +158,10 @@ public final class Node {
         return new ReplicaHost(context, loop, storage, statuses);
     }
 
-    private List<ShardService> createShardServices(Shard shard) {
+    private List<ShardService> createShardServices(Shard shard, ReadScheduler reads) {
         List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
         services.add(controlLoop.createShardService(shard));
-        services.add(new FeedService(shard));
+        services.add(new FeedService(shard, reads));
         services.add(PlacementService.createShardService(shard));
         if (context.getTopology().getSiteCount() > 1) {
             services.add(new ShippingService(shard, siteLinks));

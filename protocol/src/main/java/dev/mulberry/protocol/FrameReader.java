@@ -17,11 +17,19 @@ public final class FrameReader {
     public interface Handler {
         /** Handles {@code frame}, which is valid only during the call. */
         void onFrame(Frame frame);
+
+        /** Returns whether {@link #readUntilPaused} should stop before the next frame. */
+        default boolean isPaused() {
+            return false;
+        }
     }
 
     private final Frame frame;
     private final ExpandableArrayBuffer partial = new ExpandableArrayBuffer(0);
     private int partialLength;
+
+    /** A copy of the capacity of {@link #partial}, which saves a cache miss per read. */
+    private int bufferBytes;
 
     public FrameReader() {
         this(new Frame());
@@ -38,9 +46,14 @@ public final class FrameReader {
      * @throws MalformedFrameException if a frame has an invalid length or belongs to another schema
      */
     public void read(DirectBuffer buffer, int offset, int length, Handler handler) {
+        readUntilPaused(buffer, offset, length, handler);
+    }
+
+    /** Like {@link #read}, for a handler that can pause. Returns the number of bytes consumed. */
+    public int readUntilPaused(DirectBuffer buffer, int offset, int length, Handler handler) {
         int end = offset + length;
         int position = offset;
-        while (position < end) {
+        while (position < end && !handler.isPaused()) {
             if (partialLength == 0 && end - position >= LENGTH_PREFIX_BYTES) {
                 int frameLength = readFrameLength(buffer, position);
                 if (frameLength <= end - position) {
@@ -51,6 +64,12 @@ public final class FrameReader {
             }
             position += appendPartial(buffer, position, end - position, handler);
         }
+        return position - offset;
+    }
+
+    /** Returns the size of the buffer for frames that span two reads. */
+    public int getBufferBytes() {
+        return bufferBytes;
     }
 
     /** Discards an incomplete frame, so that the reader can serve a new connection. */
@@ -64,6 +83,7 @@ public final class FrameReader {
         int copiedBytes = Math.min(availableBytes, requiredLength - partialLength);
         partial.putBytes(partialLength, buffer, offset, copiedBytes);
         partialLength += copiedBytes;
+        bufferBytes = partial.capacity();
         if (partialLength >= LENGTH_PREFIX_BYTES && partialLength == readFrameLength(partial, 0)) {
             partialLength = 0;
             dispatchFrame(partial, 0, requiredLength, handler);

@@ -47,6 +47,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     private @Nullable IoRegistration registration;
     private long queuedBytes;
     private boolean unreadInput;
+    private boolean inputPaused;
     private boolean open = true;
 
     /** Takes a deregistered {@code channel} and one reference to its {@code engine}, which nothing else may call. */
@@ -90,10 +91,14 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     @Override
     public void handle(IoRegistration unused, IoEvent event) {
         try {
-            if (((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLOUT)) {
+            boolean writable = ((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLOUT);
+            if (writable) {
                 transmitQueuedOutput();
             }
-            readRecords();
+            // Any other event of a paused stream is an error or a hang-up, which only a read clears.
+            if (!inputPaused || !writable) {
+                readRecords();
+            }
         } catch (IOException | RuntimeException e) {
             closeSocket(e);
         }
@@ -112,6 +117,14 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     @Override
     public boolean hasUnreadInput() {
         return unreadInput;
+    }
+
+    @Override
+    public void setInputPaused(boolean paused) {
+        inputPaused = paused;
+        if (open) {
+            updateInterest();
+        }
     }
 
     @Override
@@ -185,8 +198,9 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     }
 
     private void updateInterest() {
-        Objects.requireNonNull(registration)
-                .submit(queuedBytes == 0 ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT));
+        // Epoll reports errors in any case, so EPOLLERR alone is the empty interest.
+        EpollIoOps input = inputPaused ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN;
+        Objects.requireNonNull(registration).submit(queuedBytes == 0 ? input : input.with(EpollIoOps.EPOLLOUT));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The descriptor is closed; the channel only tells its listeners.

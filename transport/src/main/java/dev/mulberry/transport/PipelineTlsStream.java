@@ -46,6 +46,11 @@ final class PipelineTlsStream extends KeyLimitedStream {
     }
 
     @Override
+    public void setInputPaused(boolean paused) {
+        channel.config().setAutoRead(!paused);
+    }
+
+    @Override
     void encryptAndTransmit(DirectBuffer buffer, int offset, int length) {
         if (open) {
             byte[] copy = new byte[length];

@@ -27,6 +27,9 @@ public interface TlsStream {
         return false;
     }
 
+    /** Stops or resumes reading the socket, which TCP passes on to the sender. Input that was under way may still arrive. */
+    void setInputPaused(boolean paused);
+
     /** Encrypts and transmits. Never blocks; ignored once the stream is closed. Closes it at {@link #MAX_BYTES_PER_KEY}. */
     void writeBytes(DirectBuffer buffer, int offset, int length);
 

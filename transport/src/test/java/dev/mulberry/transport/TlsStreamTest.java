@@ -173,6 +173,19 @@ class TlsStreamTest {
         assertThat(streamLoop.submit(stream::isOpen).get()).isFalse();
     }
 
+    @Test
+    void writesWhileItsInputIsPausedAndReadsAllOfItAfterwards() throws Exception {
+        streamLoop.submit(() -> stream.setInputPaused(true)).get();
+        peer.getOutputStream().write(createBytes(1000));
+        writeToStream(createBytes(8 << 20));
+        assertThat(peer.getInputStream().readNBytes(8 << 20)).hasSize(8 << 20);
+        assertThat(received).isEmpty();
+
+        streamLoop.submit(() -> stream.setInputPaused(false)).get();
+
+        assertThat(takeBytes(1000)).isEqualTo(createBytes(1000));
+    }
+
     private int listen(X509Bundle identity) throws Exception {
         SslContext tls = SslContextBuilder.forServer(identity.getKeyPair().getPrivate(), identity.getCertificate())
                 .sslProvider(transport == Transport.NIO_WITH_JDK_TLS ? SslProvider.JDK : null)

@@ -4,6 +4,7 @@ import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.BitSet;
+import java.util.OptionalInt;
 
 /** A set of account ids, which may include {@link ReportWriter#ALL_ACCOUNTS}. */
 final class AccountFilter {
@@ -33,5 +34,12 @@ final class AccountFilter {
 
     HistoryQuery narrowQuery(HistoryQuery query) {
         return matchesAll ? query : query.withAccount(accountIds.stream().toArray());
+    }
+
+    /** Returns the only member of this set, if it has exactly one. */
+    OptionalInt findOnlyAccountId() {
+        return accountIds.cardinality() + (matchesAll ? 1 : 0) == 1
+                ? OptionalInt.of(matchesAll ? ReportWriter.ALL_ACCOUNTS : accountIds.nextSetBit(0))
+                : OptionalInt.empty();
     }
 }

@@ -28,16 +28,20 @@ final class CommandIntake {
     private final LongArrayQueue requestIds = new LongArrayQueue();
 
     private final Shard shard;
+    private final DiskReserveGuard diskReserve;
 
     CommandIntake(Shard shard) {
         this.shard = shard;
+        diskReserve = new DiskReserveGuard(shard);
     }
 
     void submitCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
         boolean refusable = command.refusable() != 0;
 
-        if (refusable && shard.getNodeContext().isDiskNearlyFull()) {
+        if (refusable
+                ? shard.getNodeContext().isDiskNearlyFull()
+                : !diskReserve.admitCommand(command.accountId(), commandBytes)) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
         } else if (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
             sender.addRefusal(commandNumber, Reason.OVERLOADED);

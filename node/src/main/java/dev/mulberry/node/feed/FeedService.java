@@ -18,6 +18,7 @@ import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -54,14 +55,17 @@ public final class FeedService implements ShardService {
     private final CommandIntake intake;
     private final DisconnectTimers disconnectTimers;
     private final QueryServer queryServer;
+    private final ReadScheduler reads;
 
-    public FeedService(Shard shard) {
+    /** @param reads is shared by the shards of one loop */
+    public FeedService(Shard shard, ReadScheduler reads) {
+        this.reads = reads;
         this.shard = shard;
         history = new MergedHistory(shard);
         pageReader = history.getPageReader();
         intake = new CommandIntake(shard);
         disconnectTimers = new DisconnectTimers(shard, intake, openSubscriptions);
-        queryServer = new QueryServer(shard, history);
+        queryServer = new QueryServer(shard, history, reads);
     }
 
     @Override
@@ -161,8 +165,7 @@ public final class FeedService implements ShardService {
         if (!shard.isLeader()) {
             return Loop.NO_DEADLINE;
         }
-        queryServer.poll(nowNanos);
-        long deadlineNanos = Loop.NO_DEADLINE;
+        long deadlineNanos = queryServer.poll(nowNanos);
         for (int i = openSubscriptions.size() - 1; i >= 0; i--) {
             Subscription subscription = openSubscriptions.get(i);
             subscription.flush();
@@ -246,6 +249,29 @@ public final class FeedService implements ShardService {
                 laggingAccounts.setAccount(stream.accountId(), true);
             }
         }
+        OptionalInt onlyAccountId = laggingAccounts.findOnlyAccountId();
+        if (onlyAccountId.isEmpty()) {
+            // Either nothing is read, or many sessions wait for one scan after a failover.
+            readReplayPage(subscription, replayId, after, accounts, laggingAccounts);
+            return;
+        }
+        reads.addJob(onlyAccountId.getAsInt(), () -> {
+            if (subscription.isOpen()) {
+                reads.spendRows(
+                        Math.min(history.getEnd().countEvents() - after.countEvents(), PageReader.MAX_ROWS_PER_PAGE));
+                // The other accounts may have had events since the request.
+                readReplayPage(subscription, replayId, after, accounts, accounts);
+                shard.requestPoll();
+            }
+        });
+    }
+
+    private void readReplayPage(
+            Subscription subscription,
+            long replayId,
+            Cursor after,
+            AccountFilter accounts,
+            AccountFilter laggingAccounts) {
         if (tryFinishReplay(subscription, replayId, accounts, MergedPage.createEmpty(after))) {
             return;
         }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pages of a {@link MergedHistory}, in history order. Callbacks run on the shard's loop. */
 final class PageReader {
+    /** The cost of scanning and merging one full page, in rows of the work budget. */
+    static final int MAX_ROWS_PER_PAGE = 2048;
+
     /** Recent events are scanned on the loop, this many per origin and page. */
     private static final int MAX_SYNCHRONOUS_EVENT_COUNT = 8192;
 

@@ -3,7 +3,7 @@ package dev.mulberry.node.feed;
 import dev.mulberry.engine.BookLevel;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.node.feed.HistoryQueryQueue.StepKey;
+import dev.mulberry.node.feed.QueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryDecoder;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.BookEncoder;
@@ -26,63 +26,114 @@ import org.agrona.DirectBuffer;
 /** Answers client queries. The gateway has already checked their arguments, permissions and cursors. */
 final class QueryServer {
     private static final int QUOTA_ROWS_PER_STEP = 128;
+    private static final int MAX_RUNNING_HISTORY_READS = 2;
 
-    private final HistoryQueryQueue historyQueries = new HistoryQueryQueue();
+    /** A price level takes about ten searches of the book's tree. */
+    private static final int ROWS_PER_BOOK_LEVEL = 16;
+
+    private static final int ROWS_PER_QUOTA_STEP = 2 * QUOTA_ROWS_PER_STEP;
+
+    /** The cost of a digest or a repeated answer, which read a few events by their index or time. */
+    private static final int ROWS_PER_LOOKUP = 128;
+
+    /** Reads of the engine have a queue of their own, so that they never wait for the disk. */
+    private final QueryQueue engineQueries = new QueryQueue(Integer.MAX_VALUE);
+
+    private final QueryQueue historyQueries = new QueryQueue(MAX_RUNNING_HISTORY_READS);
+    private final ReadScheduler reads;
     private final Shard shard;
     private final MergedHistory history;
 
-    QueryServer(Shard shard, MergedHistory history) {
+    QueryServer(Shard shard, MergedHistory history, ReadScheduler reads) {
+        this.reads = reads;
         this.shard = shard;
         this.history = history;
     }
 
     void onQuery(int gatewayAddress, QueryDecoder query, DirectBuffer frameBytes) {
-        QueryStep step = new QueryStep(
-                shard,
-                historyQueries,
-                new StepKey(gatewayAddress, query.stepId()),
-                query.accountId(),
-                query.duplicatePosition(),
-                Cursor.of(query::continuation));
-
-        new FrameReader().read(frameBytes, 0, frameBytes.capacity(), frame -> dispatchQuery(step, frame));
+        // A step may run after this message's buffer has been reused.
+        DirectBuffer copy = BatchReader.copyBytes(frameBytes, 0, frameBytes.capacity());
+        new FrameReader().read(copy, 0, copy.capacity(), frame -> {
+            boolean readsEngine = frame.getTemplateId() == BookQueryDecoder.TEMPLATE_ID
+                    || frame.getTemplateId() == QuotaQueryDecoder.TEMPLATE_ID;
+            QueryStep step = new QueryStep(
+                    shard,
+                    readsEngine ? engineQueries : historyQueries,
+                    new StepKey(gatewayAddress, query.stepId()),
+                    query.accountId(),
+                    query.duplicatePosition(),
+                    Cursor.of(query::continuation));
+            dispatchQuery(step, frame);
+        });
     }
 
-    void poll(long nowNanos) {
+    /** Runs this loop's due reads, and returns the next deadline. */
+    long poll(long nowNanos) {
         historyQueries.startSteps(nowNanos);
+        return reads.poll(nowNanos);
     }
 
     void onLeadershipLost() {
+        engineQueries.clear();
         historyQueries.clear();
     }
 
     private void dispatchQuery(QueryStep step, Frame frame) {
         switch (frame.getTemplateId()) {
-            case BookQueryDecoder.TEMPLATE_ID -> sendBook(step, frame.decode(new BookQueryDecoder()));
-            case QuotaQueryDecoder.TEMPLATE_ID -> sendQuota(step, frame.decode(new QuotaQueryDecoder()));
+            case BookQueryDecoder.TEMPLATE_ID -> {
+                BookQueryDecoder query = frame.decode(new BookQueryDecoder());
+                queueRead(step, ROWS_PER_BOOK_LEVEL, () -> sendBook(step, query));
+            }
+            case QuotaQueryDecoder.TEMPLATE_ID -> {
+                QuotaQueryDecoder query = frame.decode(new QuotaQueryDecoder());
+                int startRow = MessageBounds.checkField(
+                        "continuation", step.continuation().get(0), 0, Integer.MAX_VALUE - 1);
+                queueRead(step, ROWS_PER_QUOTA_STEP, () -> sendQuota(step, query, startRow));
+            }
             case RequestStatusQueryDecoder.TEMPLATE_ID ->
                 queueRead(
                         step,
+                        step.duplicatePosition() != 0 ? ROWS_PER_LOOKUP : countPageRows(),
                         new RequestStatusRead(history, step, frame.decode(new RequestStatusQueryDecoder()))::start);
             case HistoryQueryDecoder.TEMPLATE_ID ->
-                queueRead(step, new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
+                queueRead(
+                        step,
+                        countPageRows(),
+                        new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
             case DigestQueryDecoder.TEMPLATE_ID ->
-                queueRead(step, new DigestRead(history, step, frame.decode(new DigestQueryDecoder()))::start);
+                queueRead(
+                        step,
+                        ROWS_PER_LOOKUP,
+                        new DigestRead(history, step, frame.decode(new DigestQueryDecoder()))::start);
             default -> {
                 // A newer gateway's query during a rolling upgrade. It times out there.
             }
         }
     }
 
-    private void queueRead(QueryStep step, Runnable start) {
-        historyQueries.addStep(
-                step.key(), start, shard.getLoopContext().getTimeSource().getMonotonicNanos());
+    /** A page is merged in a later poll, so its largest cost is spent when it starts. */
+    private long countPageRows() {
+        return ROWS_PER_LOOKUP + Math.min(history.getEnd().countEvents(), PageReader.MAX_ROWS_PER_PAGE);
+    }
+
+    private void queueRead(QueryStep step, long rowCount, Runnable start) {
+        long term = shard.getRaftGroup().getTerm();
+        Runnable job = () -> {
+            if (shard.isLeader() && shard.getRaftGroup().getTerm() == term) {
+                reads.spendRows(rowCount);
+                start.run();
+            }
+        };
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        step.queue().addStep(step.key(), step.accountId(), () -> reads.addJob(step.accountId(), job), nowNanos);
+        reads.poll(nowNanos);
     }
 
     private void sendBook(QueryStep step, BookQueryDecoder query) {
         ShardEngine engine = shard.getEngine();
         List<BookLevel> bids = engine.getBookLevels(query.instrumentId(), Side.BUY, query.depth());
         List<BookLevel> offers = engine.getBookLevels(query.instrumentId(), Side.SELL, query.depth());
+        reads.spendRows((long) ROWS_PER_BOOK_LEVEL * (bids.size() + offers.size()));
         FrameWriter frames = new FrameWriter();
         BookEncoder book = frames.beginFrame(new BookEncoder())
                 .queryId(query.queryId())
@@ -104,10 +155,9 @@ final class QueryServer {
     }
 
     /** The continuation holds the engine's row cursor. */
-    private void sendQuota(QueryStep step, QuotaQueryDecoder query) {
+    private void sendQuota(QueryStep step, QuotaQueryDecoder query, int startRow) {
         List<PostingQuota> page = new ArrayList<>();
-        int startRow =
-                MessageBounds.checkField("continuation", step.continuation().get(0), 0, Integer.MAX_VALUE - 1);
+
         int nextRow = shard.getEngine().scanPostingQuotas(query.instrumentId(), startRow, QUOTA_ROWS_PER_STEP, page);
         List<PostingQuota> visible = page.stream()
                 .filter(quota -> step.maySeeAccount(quota.accountId()))

@@ -1,6 +1,6 @@
 package dev.mulberry.node.feed;
 
-import dev.mulberry.node.feed.HistoryQueryQueue.StepKey;
+import dev.mulberry.node.feed.QueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryResultEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
@@ -18,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param continuation zeros, or what the previous step passed to {@link #sendPart}
  */
 record QueryStep(
-        Shard shard, HistoryQueryQueue queue, StepKey key, int accountId, long duplicatePosition, Cursor continuation) {
+        Shard shard, QueryQueue queue, StepKey key, int accountId, long duplicatePosition, Cursor continuation) {
     /** Larger results take the bulk connection, so that they delay no execution report. */
     private static final int BULK_THRESHOLD_BYTES = 8 * 1024;
 

@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one shard's queue at a gateway takes another request. Refusing here costs the shard nothing.
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * each interval. Shedding starts when that has grown for several intervals, far above its long-term minimum, the <em>base
  * delay</em>. The queue is then limited to what the shard completes in the target delay, which keeps the shard busy.
  *
- * <p>Fixed capacities bound memory in every other case. Cancels are exempt, and have a much larger capacity of their own.
+ * <p>Fixed capacities bound the queues in every other case. Cancels are exempt, and meet only the {@link MemoryLimit}.
  */
 final class AdmissionControl {
     static final Rejection OVERLOADED = new Rejection(Reason.OVERLOADED, "the shard's request queue is full");
@@ -32,11 +33,11 @@ final class AdmissionControl {
     private static final int LOOP_CAPACITY = 64 * 1024;
     private static final int POST_CAPACITY_FACTOR = 2;
 
-    /** A shard always gets this many commands, and a session this many cancels, however much the others have queued. */
+    /** A shard always gets this many commands, however much the others have queued. */
     private static final int GUARANTEED_COUNT = 256;
 
-    private static final int SHARED_CANCEL_CAPACITY = 1 << 19;
-    private static final int TOTAL_CANCEL_CAPACITY = 1 << 20;
+    /** Other requests get this part of the memory limits, which leaves the rest to cancels. */
+    private static final int MEMORY_DIVISOR = 2;
 
     private final CommandPool pool;
     private final int shardCapacity;
@@ -65,17 +66,18 @@ final class AdmissionControl {
      * A post gets more room. Every cancel is accepted, so the book would run empty if the posts that replace the cancelled
      * ones were refused as often as orders.
      */
-    boolean admitsRequest(int queuedCount, boolean isPost) {
+    boolean admitsRequest(AccountUsage account, int queuedCount, boolean isPost) {
         int factor = isPost ? POST_CAPACITY_FACTOR : 1;
         boolean admitted = queuedCount < factor * guaranteedCount
-                || (queuedCount < factor * queueLimit && pool.getUsedCount() < factor * loopCapacity);
+                || (queuedCount < factor * queueLimit
+                        && pool.countCompetingCommands(account) < (long) factor * loopCapacity);
         hasRefused |= !admitted;
-        return admitted;
+        return admitted && pool.getMemoryLimit().checkRoom(account, MEMORY_DIVISOR) == null;
     }
 
-    static boolean admitsCancel(CommandPool pool, Session session) {
-        boolean guaranteed = session.getPendingCommandCount() < GUARANTEED_COUNT;
-        return pool.getUsedCount() < (guaranteed ? TOTAL_CANCEL_CAPACITY : SHARED_CANCEL_CAPACITY);
+    /** Returns why the session's next cancel is refused, or null. */
+    static @Nullable Rejection checkCancel(CommandPool pool, Session session) {
+        return pool.getMemoryLimit().checkRoom(session.getUsage(), 1);
     }
 
     void recordCompletion(int queuedCount, long arrivalNanos, long nowNanos) {

@@ -1,8 +1,10 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.engine.state.WorkBudget;
+import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.Cursor;
-import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.MessageHeaderDecoder;
+import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookEncoder;
@@ -12,9 +14,10 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
+import dev.mulberry.storage.RunningHash;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,11 +36,14 @@ final class BookSubscriptions {
     /** Refreshes happen on this grid, so it is also the shortest update interval. */
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Bounds the load on the leaders. With more books due than this, every book is refreshed less often. */
+    /** Bounds the load on the leaders. With more books due than this, accounts take turns. */
     private static final int MAX_REFRESHES_PER_TICK = 128;
 
     private static final int MAX_VISITS_PER_TICK = 4096;
-    private static final int MAX_SUBSCRIPTIONS_PER_SESSION = 4096;
+    private static final int ROWS_PER_REFRESH = 256;
+
+    /** Copying, encrypting and sending this much of a book costs one row of the work budget. */
+    private static final int BYTES_PER_ROW = 64;
 
     private record BookKey(Instrument instrument, int depth) {}
 
@@ -47,20 +53,23 @@ final class BookSubscriptions {
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private final QueryRouter router;
+    private final FairScheduler dueRefreshes = new FairScheduler();
+    private final MemoryLimit memory;
     private long nextTickNanos;
 
     BookSubscriptions(GatewayContext context, List<ShardChannel> channels, QueryRouter router) {
         this.context = context;
         this.channels = channels;
         this.router = router;
+        memory = context.getMemoryLimit(ClientResource.BOOK_SUBSCRIPTIONS);
     }
 
     void addSubscription(Session session, Instrument instrument, BookQueryDecoder query) {
         removeSubscription(session, query.queryId());
         Map<Long, Subscriber> subscribers = subscribersBySession.computeIfAbsent(session, _ -> new HashMap<>());
-        if (subscribers.size() >= MAX_SUBSCRIPTIONS_PER_SESSION) {
-            String detail = "a session can have at most " + MAX_SUBSCRIPTIONS_PER_SESSION + " book subscriptions";
-            session.rejectQuery(query.queryId(), new Rejection(Reason.INVALID_ARGUMENT, detail));
+        Rejection rejection = memory.acquireUnit(session.getUsage());
+        if (rejection != null) {
+            session.rejectQuery(query.queryId(), rejection);
             return;
         }
         BookFeed feed = feedsByKey.computeIfAbsent(new BookKey(instrument, query.depth()), key -> {
@@ -77,14 +86,14 @@ final class BookSubscriptions {
         Map<Long, Subscriber> subscribers = subscribersBySession.get(session);
         Subscriber subscriber = subscribers == null ? null : subscribers.remove(queryId);
         if (subscriber != null) {
-            subscriber.feed.subscribers.remove(subscriber);
+            releaseSubscriber(subscriber);
         }
     }
 
     void removeSession(Session session) {
         Map<Long, Subscriber> subscribers = subscribersBySession.remove(session);
         if (subscribers != null) {
-            subscribers.values().forEach(subscriber -> subscriber.feed.subscribers.remove(subscriber));
+            subscribers.values().forEach(this::releaseSubscriber);
         }
     }
 
@@ -96,9 +105,13 @@ final class BookSubscriptions {
         return visitOrder.isEmpty() ? Loop.NO_DEADLINE : nextTickNanos;
     }
 
+    private void releaseSubscriber(Subscriber subscriber) {
+        subscriber.feed.subscribers.remove(subscriber);
+        memory.addUnits(subscriber.session.getUsage(), -1);
+    }
+
     private void refreshDueFeeds(long nowNanos) {
-        int visitCount = Math.min(visitOrder.size(), MAX_VISITS_PER_TICK);
-        for (int refreshCount = 0; visitCount > 0 && refreshCount < MAX_REFRESHES_PER_TICK; visitCount--) {
+        for (int visitCount = Math.min(visitOrder.size(), MAX_VISITS_PER_TICK); visitCount > 0; visitCount--) {
             BookFeed feed = visitOrder.remove();
             if (feed.subscribers.isEmpty()) {
                 feedsByKey.remove(feed.key);
@@ -106,10 +119,13 @@ final class BookSubscriptions {
             }
             visitOrder.add(feed);
             if (!feed.refreshing && nowNanos >= feed.nextRefreshNanos) {
-                feed.startRefresh();
-                refreshCount++;
+                feed.refreshing = true;
+                int accountId = feed.selectChargedAccountId();
+                dueRefreshes.addJob(accountId, () -> feed.startRefresh(accountId));
             }
         }
+        dueRefreshes.getBudget().reset((long) MAX_REFRESHES_PER_TICK * (ROWS_PER_REFRESH + WorkBudget.ROWS_PER_STEP));
+        dueRefreshes.runJobs();
     }
 
     private static final class Subscriber {
@@ -120,6 +136,7 @@ final class BookSubscriptions {
         final long intervalNanos;
         long dueNanos;
         long sentVersion;
+        boolean updateQueued;
 
         Subscriber(Session session, BookFeed feed, BookQueryDecoder query, long nowNanos) {
             this.session = session;
@@ -139,7 +156,10 @@ final class BookSubscriptions {
 
         final BookKey key;
         final Set<Subscriber> subscribers = new LinkedHashSet<>();
-        byte[] bookFrame = new byte[CONTENT_OFFSET];
+
+        /** Detects a change. Keeping the books themselves would take up to 58 KB per subscription. */
+        long contentHash;
+
         long version;
         boolean refreshing;
         long nextRefreshNanos;
@@ -148,18 +168,36 @@ final class BookSubscriptions {
             this.key = key;
         }
 
-        void startRefresh() {
-            refreshing = true;
+        /** Returns the subscriber's account with the fewest subscriptions, so that no other account's queue delays it. */
+        int selectChargedAccountId() {
+            return Collections.min(
+                            subscribers,
+                            Comparator.comparingLong(subscriber -> memory.getUsedUnits(subscriber.session.getUsage())))
+                    .session
+                    .getAccount()
+                    .id();
+        }
+
+        void startRefresh(int accountId) {
+            if (subscribers.isEmpty()) {
+                refreshing = false;
+                return;
+            }
+            dueRefreshes.getBudget().spendRows(ROWS_PER_REFRESH);
             FrameWriter frame = new FrameWriter();
             frame.endFrame(frame.beginFrame(new BookQueryEncoder())
                     .instrumentId(key.instrument().id())
                     .depth(key.depth()));
-            router.submitQuery(
-                    new PendingQuery(key.instrument().shard(), frame, ReportWriter.ALL_ACCOUNTS, new Cursor()), this);
+            router.submitQuery(new PendingQuery(key.instrument().shard(), frame, accountId, new Cursor()), this);
         }
 
         @Override
         public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public boolean isShared() {
             return true;
         }
 
@@ -178,13 +216,13 @@ final class BookSubscriptions {
             refreshing = false;
             MessageBounds.checkField(
                     "the length of a book", frames.capacity(), CONTENT_OFFSET, Protocol.MAX_MESSAGE_BYTES);
-            byte[] previous = bookFrame;
-            bookFrame = new byte[frames.capacity()];
-            frames.getBytes(0, bookFrame);
-            if (!Arrays.equals(
-                    previous, CONTENT_OFFSET, previous.length, bookFrame, CONTENT_OFFSET, bookFrame.length)) {
+            long previousHash = contentHash;
+            contentHash =
+                    RunningHash.extend(RunningHash.INITIAL, frames, CONTENT_OFFSET, frames.capacity() - CONTENT_OFFSET);
+            if (contentHash != previousHash || version == 0) {
                 version++;
             }
+            UnsafeBuffer bookFrame = new UnsafeBuffer(BatchReader.copyBytes(frames, 0, frames.capacity()));
             BookDecoder book =
                     new BookDecoder().wrap(frames, BODY_OFFSET, BookDecoder.BLOCK_LENGTH, BookDecoder.SCHEMA_VERSION);
             Cursor bookCursor = Cursor.of(book::cursor);
@@ -192,13 +230,13 @@ final class BookSubscriptions {
             nextRefreshNanos = Loop.NO_DEADLINE;
             for (Subscriber subscriber : List.copyOf(subscribers)) {
                 if (nowNanos >= subscriber.dueNanos) {
-                    updateSubscriber(subscriber, bookCursor, nowNanos);
+                    updateSubscriber(subscriber, bookFrame, bookCursor, nowNanos);
                 }
                 nextRefreshNanos = Math.min(nextRefreshNanos, subscriber.dueNanos);
             }
         }
 
-        private void updateSubscriber(Subscriber subscriber, Cursor bookCursor, long nowNanos) {
+        private void updateSubscriber(Subscriber subscriber, UnsafeBuffer bookFrame, Cursor bookCursor, long nowNanos) {
             ShardProgress progress = channels.get(key.instrument().shard()).getProgress();
             Rejection failure = progress.checkWait(subscriber.requiredCursor, nowNanos - subscriber.dueNanos);
             if (failure != null) {
@@ -207,12 +245,24 @@ final class BookSubscriptions {
                 removeSubscription(subscriber.session, subscriber.queryId);
             } else if (bookCursor.covers(subscriber.requiredCursor)) {
                 subscriber.dueNanos = nowNanos + subscriber.intervalNanos;
-                if (subscriber.sentVersion != version && subscriber.session.isWritable()) {
-                    subscriber.sentVersion = version;
-                    UnsafeBuffer frame = new UnsafeBuffer(bookFrame);
-                    new BookEncoder().wrap(frame, BODY_OFFSET).queryId(subscriber.queryId);
-                    subscriber.session.getOutput().appendFrames(frame, 0, bookFrame.length);
+                if (subscriber.sentVersion != version && !subscriber.updateQueued) {
+                    subscriber.updateQueued = true;
+                    long frameVersion = version;
+                    context.getScheduler()
+                            .addJob(
+                                    subscriber.session.getAccount().id(),
+                                    () -> sendUpdate(subscriber, bookFrame, frameVersion));
                 }
+            }
+        }
+
+        private void sendUpdate(Subscriber subscriber, UnsafeBuffer bookFrame, long frameVersion) {
+            subscriber.updateQueued = false;
+            if (subscribers.contains(subscriber) && subscriber.session.isWritable()) {
+                subscriber.sentVersion = frameVersion;
+                new BookEncoder().wrap(bookFrame, BODY_OFFSET).queryId(subscriber.queryId);
+                subscriber.session.getOutput().appendFrames(bookFrame, 0, bookFrame.capacity());
+                context.spendRows(bookFrame.capacity() / BYTES_PER_ROW);
             }
         }
     }

@@ -20,4 +20,7 @@ public interface ClientConnection {
     default boolean hasUnreadInput() {
         return false;
     }
+
+    /** Stops or resumes reading. A runtime whose clients send a bounded amount may ignore it. */
+    default void setInputPaused(boolean paused) {}
 }

@@ -13,10 +13,25 @@ final class CommandPool {
     private final ArrayDeque<PendingCommand> freeCommands = new ArrayDeque<>();
     private final CommandWriter commands = new CommandWriter();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private int usedCount;
+    
+    private final MemoryLimit memory;
+    private int throttledCount;
 
-    int getUsedCount() {
-        return usedCount;
+    CommandPool(MemoryLimit memory) {
+        this.memory = memory;
+    }
+
+    MemoryLimit getMemoryLimit() {
+        return memory;
+    }
+
+    void addThrottledCommands(int delta) {
+        throttledCount += delta;
+    }
+
+    /** Returns the commands in use, without those that only other accounts' windows hold back. */
+    long countCompetingCommands(AccountUsage account) {
+        return memory.getUsedUnits() - Math.max(0, throttledCount - memory.getUsedUnits(account));
     }
 
     PendingCommand acquireCommand(Session session, DirectBuffer engineCommand, int length) {
@@ -27,10 +42,11 @@ final class CommandPool {
         int templateId = header.wrap(engineCommand, 0).templateId();
         command.withdrawable =
                 templateId == OrderCommandDecoder.TEMPLATE_ID || templateId == PostCommandDecoder.TEMPLATE_ID;
+        command.retransmitted = false;
         command.streamPosition = PendingCommand.UNKNOWN_POSITION;
         command.setSession(session);
         session.addPendingCommands(1);
-        usedCount++;
+        memory.addUnits(session.getUsage(), 1);
         return command;
     }
 
@@ -52,9 +68,10 @@ final class CommandPool {
 
     void releaseCommand(PendingCommand command) {
         command.getSession().addPendingCommands(-1);
+        memory.addUnits(command.getSession().getUsage(), -1);
+        command.setInWindow(false);
         command.setSession(null);
         command.massCancel = null;
         freeCommands.push(command);
-        usedCount--;
     }
 }

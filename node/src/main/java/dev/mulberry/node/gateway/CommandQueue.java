@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of a gateway loop for one shard. Each is <em>held</em> until its stream has started and this site has
- * reached its cursor, then <em>unsent</em> until there is a leader and room in the window, then <em>in flight</em>
+ * reached its cursor, then <em>unsent</em> until there is a leader, <em>throttled</em> while its account's window is
+ * full, <em>released</em> until the shard's window has room, and <em>in flight</em>
  * until the leader has applied it. Logged answers do not pass through here: they reach the session in its report
  * stream.
  */
@@ -27,6 +28,9 @@ final class CommandQueue {
     private static final int WINDOW_SIZE = 4096;
 
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final Rejection REPEAT_REFUSED = new Rejection(
+            Reason.OUTCOME_UNKNOWN,
+            "an earlier leader may have run the cancel, and the disk of this one is nearly full");
     private static final Map<Reason, Rejection> SHARD_REJECTIONS = new EnumMap<>(Reason.class);
 
     static {
@@ -43,6 +47,8 @@ final class CommandQueue {
 
     private final ArrayDeque<PendingCommand> held = new ArrayDeque<>();
     private final ArrayDeque<PendingCommand> unsent = new ArrayDeque<>();
+    private final ThrottledCommands throttled;
+    private final ArrayDeque<PendingCommand> released = new ArrayDeque<>();
     /** A ring indexed by command number. A command that was refused ahead of earlier ones leaves a null. */
     private final @Nullable PendingCommand[] inFlight;
 
@@ -63,6 +69,7 @@ final class CommandQueue {
         this.progress = progress;
         pool = context.getCommandPool();
         admission = new AdmissionControl(context, pool);
+        throttled = new ThrottledCommands(context, shardId);
         inFlight = new PendingCommand[Integer.highestOneBit(context.scaleSize(WINDOW_SIZE, 32))];
     }
 
@@ -70,8 +77,9 @@ final class CommandQueue {
         return getSize() == 0;
     }
 
-    boolean admitsRequest(boolean isPost) {
-        return admission.admitsRequest(getSize(), isPost);
+    boolean admitsRequest(AccountUsage account, boolean isPost) {
+        return admission.admitsRequest(
+                account, getSize() - throttled.getSize() + throttled.countCommandsAhead(account), isPost);
     }
 
     /** Takes ownership of {@code command}, and returns false if it is held. */
@@ -95,10 +103,14 @@ final class CommandQueue {
         return true;
     }
 
-    /** Moves unsent commands into {@code batch}, as far as the window allows. */
+    /** Moves unsent commands into {@code batch}, as far as the windows allow. */
     void writeCommands(BatchWriter batch) {
-        while (!unsent.isEmpty() && nextNumber - firstNumber < inFlight.length) {
-            PendingCommand command = unsent.remove();
+        while (!unsent.isEmpty()) {
+            throttled.addCommand(unsent.remove(), released);
+        }
+        throttled.releaseCommands(released, firstNumber, nextNumber);
+        while (!released.isEmpty() && nextNumber - firstNumber < inFlight.length) {
+            PendingCommand command = released.remove();
             if (isAbandoned(command)) {
                 withdrawIfOvertaken(command);
                 pool.releaseCommand(command);
@@ -110,16 +122,20 @@ final class CommandQueue {
                     .accountId(command.getSession().getReportAccountId())
                     .requestId(command.requestId)
                     .putCommand(command.bytes, 0, command.length));
+            command.retransmitted = command.transmitted;
             command.transmitted = true;
             inFlight[getSlot(nextNumber++)] = command;
         }
     }
 
-    /** Returns the commands in flight to the head of the queue, in their original order. */
+    /** Makes every command unsent again, in the order of its account. */
     void requeueInFlight() {
+        throttled.visitCommands(this::requeueCommands);
+        requeueCommands(released);
         for (long number = nextNumber - 1; number >= firstNumber; number--) {
             PendingCommand command = takeInFlight(number);
             if (command != null) {
+                command.setInWindow(false);
                 unsent.addFirst(command);
             }
         }
@@ -130,7 +146,10 @@ final class CommandQueue {
         PendingCommand command = takeInFlight(commandNumber);
         if (command != null) {
             withdrawIfOvertaken(command);
-            context.rejectCommand(command, Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));
+            
+            boolean uncertain = reason == Reason.DISK_FULL && command.retransmitted;
+            context.rejectCommand(
+                    command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));
         }
     }
 
@@ -169,8 +188,31 @@ final class CommandQueue {
             nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
             overdueCancels.beginScan(partlyCutOff);
             expireFrom(held, nowNanos);
+            expireFrom(released, nowNanos);
+            if (throttled.getSize() > 0) {
+                throttled.visitCommands(commands -> expireOldest(commands, nowNanos));
+            }
             expireFrom(unsent, nowNanos);
         }
+    }
+
+    private void requeueCommands(ArrayDeque<PendingCommand> commands) {
+        while (!commands.isEmpty()) {
+            commands.getLast().setInWindow(false);
+            unsent.addFirst(commands.removeLast());
+        }
+    }
+
+    /** A throttled queue can be long, and it moves, so an order in it expires only when it is among the oldest. */
+    private void expireOldest(ArrayDeque<PendingCommand> commands, long nowNanos) {
+        ArrayDeque<PendingCommand> oldest = new ArrayDeque<>();
+        while (oldest.size() < inFlight.length
+                && !commands.isEmpty()
+                && nowNanos - commands.element().arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS) {
+            oldest.add(commands.remove());
+        }
+        expireFrom(oldest, nowNanos);
+        oldest.reversed().forEach(commands::addFirst);
     }
 
     /** A cancel waits for any length of time, and so does a command whose outcome only a leader can tell. */
@@ -237,7 +279,7 @@ final class CommandQueue {
     }
 
     private int getSize() {
-        return held.size() + unsent.size() + (int) (nextNumber - firstNumber);
+        return held.size() + unsent.size() + throttled.getSize() + released.size() + (int) (nextNumber - firstNumber);
     }
 
     private int getSlot(long commandNumber) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.FrameWriterPool;
@@ -11,57 +12,81 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
-    private static final int OUTPUT_BUDGET_BYTES = 128 << 20;
-    private static final int MIN_OUTPUT_SHARE_COUNT = 8;
-    private static final int MIN_PAUSE_THRESHOLD_BYTES = 4096;
+    /** What one poll spends on waiting input and book updates: about half a millisecond. */
+    static final int ROWS_PER_POLL = 4096;
 
     private final WriteScheduler writeScheduler;
     private final SubscriberTable subscribers = new SubscriberTable();
     private final Map<Reason, LongAdder> rejectionCounters = new EnumMap<>(Reason.class);
     private final RequestRejectedEncoder rejectedEncoder = new RequestRejectedEncoder();
     private final FrameWriterPool writerPool = new FrameWriterPool();
-    private final CommandPool commandPool = new CommandPool();
+    private final Map<ClientResource, MemoryLimit> memoryLimits = new EnumMap<>(ClientResource.class);
+    private final Int2ObjectHashMap<AccountUsage> usagesByAccountId = new Int2ObjectHashMap<>();
+    private final FairScheduler scheduler = new FairScheduler();
+    private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
     private final NodeContext node;
     private final LoopContext loop;
-    private int pauseThresholdBytes;
+    private long pollNumber;
     private long channelsToPoll;
 
     GatewayContext(NodeContext node, LoopContext loop) {
         this.node = node;
         this.loop = loop;
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
-        updatePauseThreshold();
+        for (ClientResource resource : ClientResource.values()) {
+            memoryLimits.put(resource, new MemoryLimit(resource, node.getSettings()));
+        }
+        commandPool = new CommandPool(getMemoryLimit(ClientResource.COMMANDS));
     }
 
     NodeContext getNode() {
         return node;
     }
 
-    /**
-     * Returns the unsent output above which a session's reports and query results stay in history until it has read
-     * more. Sessions share one budget, so a few fast connections get deep buffers and thousands of slow ones stay
-     * bounded.
-     */
-    int getPauseThresholdBytes() {
-        return pauseThresholdBytes;
+    MemoryLimit getMemoryLimit(ClientResource resource) {
+        return Objects.requireNonNull(memoryLimits.get(resource));
+    }
+
+    AccountUsage getUsage(int accountId) {
+        return usagesByAccountId.computeIfAbsent(accountId, _ -> new AccountUsage());
+    }
+
+    FairScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Charges work to the account whose message or job is being handled. */
+    void spendRows(long rowCount) {
+        scheduler.getBudget().spendRows(rowCount);
+    }
+
+    long getPollNumber() {
+        return pollNumber;
+    }
+
+    /** Starts a poll with a new budget. */
+    void runWaitingJobs() {
+        pollNumber++;
+        scheduler.getBudget().reset(ROWS_PER_POLL);
+        scheduler.runJobs();
     }
 
     void addSubscribedSession(Session session) {
         subscribedSessions.add(session);
         subscribers.addSession(session);
-        updatePauseThreshold();
     }
 
     void removeSubscribedSession(Session session) {
         subscribedSessions.remove(session);
         subscribers.removeSession(session);
-        updatePauseThreshold();
     }
 
     void requestChannelPoll(int shardId) {
@@ -148,11 +173,5 @@ final class GatewayContext {
 
     WriteScheduler getWriteScheduler() {
         return writeScheduler;
-    }
-
-    private void updatePauseThreshold() {
-        int shareBytes = OUTPUT_BUDGET_BYTES / Math.max(MIN_OUTPUT_SHARE_COUNT, subscribedSessions.size());
-        // Scaled twice, because a simulation has fewer sessions as well as less output.
-        pauseThresholdBytes = scaleSize(scaleSize(shareBytes, 0), MIN_PAUSE_THRESHOLD_BYTES);
     }
 }

@@ -53,9 +53,6 @@ import org.slf4j.LoggerFactory;
 public final class GatewayLoop implements ClientAcceptor {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayLoop.class);
 
-    /** Bounds the memory that a connection can take before it has authenticated. */
-    private static final int MAX_LOGON_BYTES = 4096;
-
     private final List<ShardChannel> channels = new ArrayList<>();
     private final Frame sharedFrame = new Frame();
     private final BatchReader reader = new BatchReader();
@@ -88,7 +85,8 @@ public final class GatewayLoop implements ClientAcceptor {
 
     @Override
     public ClientConnectionListener acceptConnection(ClientConnection connection) {
-        return new FrameDispatcher(sessions.openSession(connection));
+        Session session = sessions.openSession(connection);
+        return new SessionInput(context, session, connection, sharedFrame, new FrameDispatcher(session));
     }
 
     @Override
@@ -124,6 +122,7 @@ public final class GatewayLoop implements ClientAcceptor {
 
     @Override
     public long poll() {
+        context.runWaitingJobs();
         long nowNanos = context.getNowNanos();
         long deadlineNanos = Math.min(operatorRelay.poll(), sessions.sweepSessions(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
@@ -132,7 +131,8 @@ public final class GatewayLoop implements ClientAcceptor {
         pollChannels(nowNanos);
         sessions.flushSessions(nowNanos);
         deadlineNanos = Math.min(deadlineNanos, context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos);
-        return Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
+        deadlineNanos = Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
+        return context.getScheduler().hasJobs() ? nowNanos : deadlineNanos;
     }
 
     private void pollChannels(long nowNanos) {
@@ -167,43 +167,14 @@ public final class GatewayLoop implements ClientAcceptor {
         }
     }
 
-    /** Splits one connection's input into messages. Nothing but a logon is handled before authentication. */
-    private final class FrameDispatcher implements ClientConnectionListener, FrameReader.Handler {
-        private final FrameReader frameReader = new FrameReader(sharedFrame);
+    /** Passes one connection's messages to their handlers. Nothing but a logon is handled before authentication. */
+    private final class FrameDispatcher implements FrameReader.Handler {
         private final Session session;
         private final OperatorRequests operatorRequests;
-        private long unauthenticatedBytes;
 
         FrameDispatcher(Session session) {
             this.session = session;
             operatorRequests = new OperatorRequests(session, operatorRelay);
-        }
-
-        @Override
-        public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
-            if (session.isClosed()) {
-                return;
-            }
-            if (session.isAuthenticated()) {
-                session.recordInput(context.getNowNanos());
-                session.refreshAccount();
-            }
-            try {
-                frameReader.read(buffer, offset, length, this);
-            } catch (MalformedFrameException e) {
-                session.logOut(Reason.MALFORMED_MESSAGE, String.valueOf(e.getMessage()));
-            }
-            if (!session.isAuthenticated()) {
-                unauthenticatedBytes += length;
-                if (unauthenticatedBytes > MAX_LOGON_BYTES) {
-                    session.logOut(Reason.MALFORMED_MESSAGE, "Logon must be at most " + MAX_LOGON_BYTES + " bytes");
-                }
-            }
-        }
-
-        @Override
-        public void onClosed() {
-            session.close();
         }
 
         @Override

@@ -49,10 +49,21 @@ final class PendingCommand {
     long arrivalNanos;
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
     boolean transmitted;
+
+    boolean retransmitted;
     /** How far the session's stream had passed in this site's log when the command arrived, or where it started. */
     long streamPosition;
 
     private @Nullable Session session;
+    private boolean inWindow;
+
+    /** Sets whether the command counts against its account's window. */
+    void setInWindow(boolean newInWindow) {
+        if (inWindow != newInWindow) {
+            inWindow = newInWindow;
+            getSession().getUsage().windowCommandCount += newInWindow ? 1 : -1;
+        }
+    }
 
     Session getSession() {
         return Objects.requireNonNull(session, "the command is in the pool");

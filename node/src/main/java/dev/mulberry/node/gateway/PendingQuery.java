@@ -14,6 +14,11 @@ final class PendingQuery {
 
         boolean isClosed();
 
+        /** Returns whether the query serves several sessions, and so takes none of its account's slots. */
+        default boolean isShared() {
+            return false;
+        }
+
         /** Returns whether an answer now could precede events that the session's report stream will never deliver. */
         default boolean isStreamStarting() {
             return false;

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryHandler {
     private static final int INSTRUMENT_PAGE_SIZE = 4096;
     private static final int MAX_BOOK_DEPTH = 1000;
+    private static final int ROWS_PER_SHARD_QUERY = 16;
 
     private final GatewayContext context;
     private final List<ShardChannel> channels;
@@ -49,6 +50,7 @@ final class QueryHandler {
 
     void onShardLeadersQuery(Session session, Frame frame) {
         long queryId = frame.decode(new ShardLeadersQueryDecoder()).queryId();
+        context.spendRows(channels.size());
         FrameWriter output = session.getOutput();
         ShardLeadersEncoder answer =
                 output.beginFrame(new ShardLeadersEncoder()).queryId(queryId);
@@ -108,6 +110,7 @@ final class QueryHandler {
         }
         Instrument instrument = call.resolveInstrument(query.instrumentId());
         if (instrument != null && call.validateArguments(rejection)) {
+            context.spendRows(ROWS_PER_SHARD_QUERY);
             books.addSubscription(session, instrument, query);
         }
     }
@@ -146,8 +149,9 @@ final class QueryHandler {
                         query.shard(), checkArgument("throughTimestamp", query.throughTimestamp(), 0, Long.MAX_VALUE));
     }
 
-    private static void sendInstruments(
+    private void sendInstruments(
             Session session, long queryId, ReferenceData referenceData, List<Instrument> instruments) {
+        context.spendRows(instruments.size());
         FrameWriter output = session.getOutput();
         InstrumentListEncoder answer = output.beginFrame(new InstrumentListEncoder())
                 .queryId(queryId)
@@ -228,6 +232,7 @@ final class QueryHandler {
             if (validateArguments(
                     selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
                 channels.get(shardId).getProgress().sendPassedCutoffs(session, cursor);
+                context.spendRows(ROWS_PER_SHARD_QUERY);
                 FrameWriter copy = copyFrame(query.buffer());
                 int accountId = session.isOperator()
                         ? ReportWriter.ALL_ACCOUNTS

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -27,6 +28,12 @@ final class QueryRouter {
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long NOT_SENT = -1;
 
+    /** Bounds the results that are on their way to one account, each of which can be a page of 256 KiB. */
+    private static final int MAX_SENT_STEPS_PER_ACCOUNT = 32;
+
+    private static final Rejection TOO_MANY_PAGES =
+            new Rejection(Reason.OVERLOADED, "the gateway loop has too many history pages to format");
+
     private static final class Step {
         final long id;
         final PendingQuery query;
@@ -34,6 +41,7 @@ final class QueryRouter {
         long startNanos;
         long sentNanos;
         long sentTerm = NOT_SENT;
+        boolean counted;
 
         Step(long id, PendingQuery query, PendingQuery.Receiver receiver, long startNanos) {
             this.id = id;
@@ -52,6 +60,9 @@ final class QueryRouter {
     private final BatchWriter message = new BatchWriter();
     private final GatewayContext context;
     private final List<ShardChannel> channels;
+    private final Int2IntCounterMap sentStepCountsByAccountId = new Int2IntCounterMap(0);
+    private final long maxUnformattedBytes;
+    private long unformattedBytes;
     private long nextStepId;
     private long nextCheckNanos;
 
@@ -59,6 +70,8 @@ final class QueryRouter {
         this.context = context;
         this.channels = channels;
         nextStepId = context.generateFirstId();
+        maxUnformattedBytes =
+                ClientResource.BUFFERS.getAccountLimit(context.getNode().getSettings());
     }
 
     /** Starts the query's next step. It never calls {@code receiver}'s result methods before it returns. */
@@ -75,8 +88,13 @@ final class QueryRouter {
         if (step == null) {
             return;
         }
-        if (result.unformatted() != 0) {
+        if (result.unformatted() != 0 && unformattedBytes < maxUnformattedBytes) {
             formatHistoryPage(step, BatchReader.copyBytes(frames, 0, frames.capacity()));
+            return;
+        }
+        endStep(step);
+        if (result.unformatted() != 0) {
+            step.receiver.onFailure(TOO_MANY_PAGES);
             return;
         }
         step.query.continuation.setAll(result::continuation);
@@ -91,7 +109,22 @@ final class QueryRouter {
         return stepsById.isEmpty() ? Loop.NO_DEADLINE : nextCheckNanos;
     }
 
+    private void endStep(Step step) {
+        if (step.counted) {
+            sentStepCountsByAccountId.decrementAndGet(step.query.accountId);
+        }
+    }
+
+    /** Returns whether the step waits only for its client, or for the account's other steps. */
+    private boolean isHeldBack(Step step) {
+        return !step.receiver.isReady()
+                || (!step.counted
+                        && !step.receiver.isShared()
+                        && sentStepCountsByAccountId.get(step.query.accountId) >= MAX_SENT_STEPS_PER_ACCOUNT);
+    }
+
     private void formatHistoryPage(Step step, DirectBuffer events) {
+        unformattedBytes += events.capacity();
         context.getBackgroundExecutor()
                 .<Runnable>submit(
                         () -> {
@@ -103,11 +136,15 @@ final class QueryRouter {
                                         new Rejection(Reason.UNAVAILABLE, "malformed page: " + e));
                             }
                         },
-                        Runnable::run);
+                        delivery -> {
+                            unformattedBytes -= events.capacity();
+                            endStep(step);
+                            delivery.run();
+                        });
     }
 
     private void checkStep(Step step, long nowNanos) {
-        if (!step.receiver.isReady()) {
+        if (isHeldBack(step)) {
             step.startNanos = nowNanos;
         }
         long waitedNanos = nowNanos - step.startNanos;
@@ -118,6 +155,7 @@ final class QueryRouter {
             sendIfDue(step, nowNanos);
         } else {
             stepsById.remove(step.id);
+            endStep(step);
             step.receiver.onFailure(failure);
         }
     }
@@ -128,7 +166,7 @@ final class QueryRouter {
         boolean due = step.sentTerm != channel.getTerm() || nowNanos - step.sentNanos >= RESEND_INTERVAL_NANOS;
         if (!due
                 || !channel.isEstablished()
-                || !step.receiver.isReady()
+                || isHeldBack(step)
                 || step.receiver.isStreamStarting()
                 || channel.getProgress().isLost(query.requiredCursor)) {
             return;
@@ -148,6 +186,10 @@ final class QueryRouter {
         if (context.sendMessage(channel.getLeaderAddress(), message)) {
             step.sentTerm = channel.getTerm();
             step.sentNanos = nowNanos;
+            if (!step.counted && !step.receiver.isShared()) {
+                step.counted = true;
+                sentStepCountsByAccountId.incrementAndGet(query.accountId);
+            }
         }
     }
 }

@@ -36,6 +36,10 @@ final class Rejection {
         return first != null ? first : second;
     }
 
+    String getDetail() {
+        return new String(detail, StandardCharsets.UTF_8);
+    }
+
     Reason getReason() {
         return reason;
     }

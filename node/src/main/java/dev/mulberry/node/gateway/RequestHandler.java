@@ -134,8 +134,10 @@ final class RequestHandler {
         frame.decode(cancel);
         cursor.setAll(_ -> LogPosition.START);
         long targetRequestId = cancel.targetRequestId();
-        if (validateRequest(
-                session, cancel.requestId(), RequestValidator.checkRequestId("targetRequestId", targetRequestId))) {
+        Rejection rejection = selectFirst(
+                RequestValidator.checkRequestId("targetRequestId", targetRequestId),
+                AdmissionControl.checkCancel(context.getCommandPool(), session));
+        if (validateRequest(session, cancel.requestId(), rejection)) {
             int length = commands.writeCancel(
                     session.getAccount().id(), cancel.requestId(), cancel.instrumentId(), targetRequestId);
             PendingCommand command = createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true);
@@ -149,8 +151,8 @@ final class RequestHandler {
         long requestId = frame.decode(massCancel).requestId();
         int instrumentId = massCancel.instrumentId();
         cursor.setAll(_ -> LogPosition.START);
-        boolean admitted = AdmissionControl.admitsCancel(context.getCommandPool(), session);
-        if (!validateRequest(session, requestId, admitted ? null : AdmissionControl.OVERLOADED)) {
+
+        if (!validateRequest(session, requestId, AdmissionControl.checkCancel(context.getCommandPool(), session))) {
             return;
         }
         SessionMassCancels massCancels = session.getMassCancels();
@@ -167,6 +169,7 @@ final class RequestHandler {
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
         PendingCommand.MassCancelProgress progress = new PendingCommand.MassCancelProgress();
         progress.remainingShardCount = shardCount;
+        context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);
             command.massCancel = progress;
@@ -181,9 +184,7 @@ final class RequestHandler {
     void onWithdrawRequest(Session session, Frame frame) {
         WithdrawRequestDecoder request = frame.decode(new WithdrawRequestDecoder());
         cursor.setAll(_ -> LogPosition.START);
-        Rejection rejection = AdmissionControl.admitsCancel(context.getCommandPool(), session)
-                ? RequestValidator.checkRequestId("targetRequestId", request.targetRequestId())
-                : AdmissionControl.OVERLOADED;
+        Rejection rejection = selectFirst(AdmissionControl.checkCancel(context.getCommandPool(), session), RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()));
         if (validateRequest(session, request.massCancelId(), rejection)) {
             submitWithdrawal(
                     session,
@@ -210,7 +211,8 @@ final class RequestHandler {
      */
     private boolean shedRequest(Session session, long requestId, int shardId, boolean isPost) {
         boolean backlogged = !isPost && session.isInputBacklogged();
-        if (shardId == UNKNOWN_SHARD || (!backlogged && channels.get(shardId).admitsRequest(isPost))) {
+        if (shardId == UNKNOWN_SHARD
+                || (!backlogged && channels.get(shardId).admitsRequest(session.getUsage(), isPost))) {
             return false;
         }
         requestCounter.increment();
@@ -287,9 +289,7 @@ final class RequestHandler {
     private @Nullable Rejection checkLoad(int shardId, PendingCommand command) {
         Session session = command.getSession();
         if (command.cancel) {
-            return AdmissionControl.admitsCancel(context.getCommandPool(), session)
-                    ? null
-                    : AdmissionControl.OVERLOADED;
+            return null;
         }
         if (command.arrivalNanos >= session.getStream(shardId).replayDeadlineNanos) {
             return REPLAY_PENDING;

@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
 
+    /** A session with less unsent output is never paused, and its output does not count against the memory limits. */
+    private static final int MIN_PAUSE_THRESHOLD_BYTES = 4096;
+
+    /** The unsent output at which reports and query results wait, however much memory is free. */
+    private static final int MAX_PAUSE_THRESHOLD_BYTES = 16 << 20;
+
+    /** Sessions pause at this part of the memory limits, so that only answers that cannot wait reach them. */
+    private static final int PAUSE_DIVISOR = 3;
+
     /** Only answers that cannot wait, such as rejections, take the output this far beyond the pause threshold. */
     private static final int MAX_EXCESS_BYTES = 8 << 20;
 
@@ -45,6 +54,14 @@ final class Session {
     private @Nullable FrameWriter output;
     /** An upper bound on the connection's unsent bytes, which saves a call per report. */
     private long unsentBytes;
+
+    private long inputBytes;
+
+    /** What this session has added to {@link ClientResource#BUFFERS}. */
+    private long countedBytes;
+
+    /** A connection has a usage of its own until it logs on. */
+    private AccountUsage usage = new AccountUsage();
 
     private long writtenBytes;
     private long reportLimitBytes = Long.MAX_VALUE;
@@ -84,6 +101,7 @@ final class Session {
 
     void setAccount(Account account) {
         this.account = account;
+        usage = context.getUsage(account.id());
         dealer = account.role() == AccountRole.DEALER;
         rateLimiter = context.getNode().getRateLimiter(account.id());
     }
@@ -91,6 +109,10 @@ final class Session {
     /** Returns the limiter that the account's sessions on this node share. */
     RateLimiter getRateLimiter() {
         return Objects.requireNonNull(rateLimiter, "the session is not authenticated");
+    }
+
+    AccountUsage getUsage() {
+        return usage;
     }
 
     boolean isDealer() {
@@ -258,7 +280,14 @@ final class Session {
 
     /** Returns whether the client reads fast enough to be sent more reports or query results. */
     boolean isWritable() {
-        return !closed && isOutputBelow(context.getPauseThresholdBytes());
+        if (closed || unsentBytes + getOutputLength() < MIN_PAUSE_THRESHOLD_BYTES) {
+            return !closed;
+        }
+        long outputBytes = countBufferedBytes() - inputBytes;
+        // Scaled twice, because a simulation has fewer sessions as well as less output.
+        int thresholdBytes =
+                context.scaleSize(context.scaleSize(MAX_PAUSE_THRESHOLD_BYTES, 0), MIN_PAUSE_THRESHOLD_BYTES);
+        return outputBytes < thresholdBytes && !isMemoryShareExceeded(outputBytes, PAUSE_DIVISOR);
     }
 
     /** Returns whether the session is writable and below the limit of the client's last {@code LimitReports}. */
@@ -270,11 +299,26 @@ final class Session {
         reportLimitBytes = limitBytes;
     }
 
+    void addInputBytes(long delta) {
+        inputBytes += delta;
+        closeIfOverflowing();
+    }
+
+    /** Updates the memory limits with this session's buffers, and closes it if it holds more than its share of a full limit. */
     void closeIfOverflowing() {
-        if (!isOutputBelow(context.getPauseThresholdBytes() + MAX_EXCESS_BYTES)) {
+        if (closed
+                || account == null
+                || countedBytes + inputBytes + unsentBytes + getOutputLength() < MIN_PAUSE_THRESHOLD_BYTES) {
+            return;
+        }
+        long bufferedBytes = countBufferedBytes();
+        if (bufferedBytes >= context.scaleSize(MAX_PAUSE_THRESHOLD_BYTES, 0) + MAX_EXCESS_BYTES) {
+            logOut(Reason.SLOW_CONSUMER, "the client has not read " + bufferedBytes + " bytes of answers");
+        } else if (isMemoryShareExceeded(bufferedBytes, 1)) {
             logOut(
                     Reason.SLOW_CONSUMER,
-                    "the client has not read " + (unsentBytes + getOutputLength()) + " bytes of answers");
+                    "the connection has " + bufferedBytes
+                            + " buffered bytes, and its account or gateway loop is at its memory limit");
         }
     }
 
@@ -303,6 +347,7 @@ final class Session {
     void flush(long nowNanos) {
         if (closed) {
             connection.close();
+            setCountedBytes(0);
         } else {
             sendOutput();
             flushScheduled = false;
@@ -342,10 +387,20 @@ final class Session {
         }
     }
 
-    private boolean isOutputBelow(int limitBytes) {
-        if (unsentBytes + getOutputLength() >= limitBytes) {
-            unsentBytes = connection.getUnsentBytes();
-        }
-        return unsentBytes + getOutputLength() < limitBytes;
+    private long countBufferedBytes() {
+        unsentBytes = connection.getUnsentBytes();
+        long outputBytes = unsentBytes + getOutputLength();
+        setCountedBytes(inputBytes + (outputBytes < MIN_PAUSE_THRESHOLD_BYTES ? 0 : outputBytes));
+        return countedBytes;
+    }
+
+    private void setCountedBytes(long byteCount) {
+        context.getMemoryLimit(ClientResource.BUFFERS).addUnits(usage, byteCount - countedBytes);
+        countedBytes = byteCount;
+    }
+
+    private boolean isMemoryShareExceeded(long byteCount, int divisor) {
+        return context.getMemoryLimit(ClientResource.BUFFERS)
+                .isShareExceeded(usage, byteCount, context.getMemoryLimit(ClientResource.CONNECTIONS), divisor);
     }
 }

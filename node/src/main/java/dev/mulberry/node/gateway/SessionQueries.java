@@ -25,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionQueries implements CommandQueue.DuplicateListener {
     private static final int MAX_RUNNING_COUNT = 16;
-    private static final int MAX_QUEUED_COUNT = 16 * 1024;
-    private static final Rejection TOO_MANY_QUERIES =
-            new Rejection(Reason.OVERLOADED, "the session has " + MAX_QUEUED_COUNT + " unanswered queries");
+
     private static final Rejection ANSWER_UNAVAILABLE =
             new Rejection(Reason.OUTCOME_UNKNOWN, "the request has already run, and its answer could not be read");
 
@@ -35,11 +33,13 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private final QueryRouter router;
+    private final MemoryLimit memory;
 
     SessionQueries(GatewayContext context, List<ShardChannel> channels, QueryRouter router) {
         this.context = context;
         this.channels = channels;
         this.router = router;
+        memory = context.getMemoryLimit(ClientResource.QUERIES);
     }
 
     void submitQuery(Session session, long queryId, PendingQuery query) {
@@ -62,14 +62,17 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
     }
 
     private void enqueueCall(Call call) {
+        Rejection rejection = memory.acquireUnit(call.session.getUsage());
+        if (rejection != null) {
+            call.failureHandler.accept(rejection);
+            return;
+        }
         Backlog backlog = backlogsBySession.computeIfAbsent(call.session, _ -> new Backlog());
         if (backlog.runningCount < MAX_RUNNING_COUNT) {
             backlog.runningCount++;
             router.submitQuery(call.query, call);
-        } else if (backlog.newCalls.size() + backlog.unfinishedCalls.size() < MAX_QUEUED_COUNT) {
-            backlog.newCalls.add(call);
         } else {
-            call.failureHandler.accept(TOO_MANY_QUERIES);
+            backlog.newCalls.add(call);
         }
     }
 
@@ -84,6 +87,7 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
             router.submitQuery(next.query, next);
         } else if (--backlog.runningCount == 0) {
             backlogsBySession.remove(session);
+            memory.addUnits(session.getUsage(), -backlog.newCalls.size() - backlog.unfinishedCalls.size());
         }
     }
 
@@ -132,7 +136,10 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
             if (query.duplicatePosition != 0 && !session.isClosed()) {
                 new FrameReader().read(frames, 0, frames.capacity(), this::confirmRepeatedFill);
             }
-            if (!last) {
+            session.closeIfOverflowing();
+            if (last) {
+                memory.addUnits(session.getUsage(), -1);
+            } else {
                 getBacklog(session).unfinishedCalls.add(this);
             }
             startNextCall(session);
@@ -140,6 +147,7 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
 
         @Override
         public void onFailure(Rejection rejection) {
+            memory.addUnits(session.getUsage(), -1);
             failureHandler.accept(rejection);
             startNextCall(session);
         }

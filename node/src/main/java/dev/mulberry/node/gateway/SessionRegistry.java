@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.node.control.Account;
 import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.Cursor;
@@ -176,6 +177,12 @@ final class SessionRegistry {
     }
 
     private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis) {
+        Rejection rejection =
+                context.getMemoryLimit(ClientResource.CONNECTIONS).acquireUnit(context.getUsage(account.id()));
+        if (rejection != null) {
+            session.logOut(rejection.getReason(), rejection.getDetail());
+            return;
+        }
         session.setAccount(account);
         session.setHeartbeatInterval(heartbeatIntervalMillis);
         session.recordInput(context.getNowNanos());
@@ -212,6 +219,7 @@ final class SessionRegistry {
         }
         session.createStreams(channels.size(), accountId, request.cancelOnDisconnectMillis());
         context.addSubscribedSession(session);
+        context.spendRows((long) WorkBudget.ROWS_PER_STEP * channels.size());
         if (!cursorsByShard.isEmpty()) {
             context.getCounter("gateway_sessions_resumed").increment();
         }
@@ -240,6 +248,7 @@ final class SessionRegistry {
             return;
         }
         session.refreshAccount();
+        session.closeIfOverflowing();
         if (nowNanos >= session.getPositionsDeadlineNanos()) {
             session.setPositionsDeadlineNanos(nowNanos + POSITIONS_INTERVAL_NANOS);
             for (int shardId = 0; shardId < channels.size(); shardId++) {
@@ -252,6 +261,9 @@ final class SessionRegistry {
         context.getCounter("gateway_connections_closed").increment();
         books.removeSession(session);
         heartbeats.removeSession(session);
+        if (session.isAuthenticated()) {
+            context.getMemoryLimit(ClientResource.CONNECTIONS).addUnits(session.getUsage(), -1);
+        }
         if (session.isSubscribed()) {
             context.removeSubscribedSession(session);
             channels.forEach(channel -> channel.removeSession(session));

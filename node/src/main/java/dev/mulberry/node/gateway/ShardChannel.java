@@ -90,8 +90,8 @@ final class ShardChannel {
         return term;
     }
 
-    boolean admitsRequest(boolean isPost) {
-        return commands.admitsRequest(isPost);
+    boolean admitsRequest(AccountUsage account, boolean isPost) {
+        return commands.admitsRequest(account, isPost);
     }
 
     void submitCommand(PendingCommand command) {

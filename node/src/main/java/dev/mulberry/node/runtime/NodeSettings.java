@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens the
  *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
  *     on for dedicated machines. See journal/failure-detection.md
+ * @param heapBytes the size of the Java heap, from which the limits on clients' memory follow
  */
 public record NodeSettings(
         int shardLoopCount,
@@ -22,7 +23,29 @@ public record NodeSettings(
         int bufferScale,
         Duration historyRetention,
         boolean backgroundApply,
-        boolean fastFailureDetection) {
+        boolean fastFailureDetection,
+        long heapBytes) {
+    public static final long DEFAULT_HEAP_BYTES = 2560L << 20;
+
+    public NodeSettings(
+            int shardLoopCount,
+            int gatewayLoopCount,
+            long logBytes,
+            int bufferScale,
+            Duration historyRetention,
+            boolean backgroundApply,
+            boolean fastFailureDetection) {
+        this(
+                shardLoopCount,
+                gatewayLoopCount,
+                logBytes,
+                bufferScale,
+                historyRetention,
+                backgroundApply,
+                fastFailureDetection,
+                DEFAULT_HEAP_BYTES);
+    }
+
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
         this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false, false);
     }

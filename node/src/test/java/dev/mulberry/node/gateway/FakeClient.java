@@ -15,6 +15,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonEncoder;
 import dev.mulberry.protocol.LogoutDecoder;
+import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.OrderEncoder;
 import dev.mulberry.protocol.PostEncoder;
 import dev.mulberry.protocol.Prices;
@@ -60,6 +61,7 @@ final class FakeClient implements ClientConnection {
     UnaryOperator<byte[]> outputFilter = UnaryOperator.identity();
     boolean reading = true;
     boolean unreadInput;
+    boolean inputPaused;
     boolean closed;
     int writeCount;
 
@@ -84,7 +86,22 @@ final class FakeClient implements ClientConnection {
         return this;
     }
 
+    /** Delivers everything that {@code messages} sends as one read. */
+    void sendTogether(Runnable messages) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        outputFilter = message -> {
+            bytes.writeBytes(message);
+            return null;
+        };
+        messages.run();
+        outputFilter = UnaryOperator.identity();
+        sendBytes(bytes.toByteArray());
+    }
+
     void sendBytes(byte[] bytes) {
+        if (bytes == null) {
+            return;
+        }
         UnsafeBuffer buffer = new UnsafeBuffer(bytes);
         meter.measureCall(() -> gateway.onBytesReceived(buffer, 0, bytes.length));
     }
@@ -158,6 +175,12 @@ final class FakeClient implements ClientConnection {
                                 ::putCursor));
     }
 
+    void cancelAll(long requestId) {
+        sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(requestId).instrumentId(Protocol.ALL_INSTRUMENTS));
+    }
+
     void queryBook(int instrumentId, int updateIntervalMillis) {
         sendMessage(
                 new BookQueryEncoder(),
@@ -225,6 +248,11 @@ final class FakeClient implements ClientConnection {
     @Override
     public boolean hasUnreadInput() {
         return unreadInput;
+    }
+
+    @Override
+    public void setInputPaused(boolean paused) {
+        inputPaused = paused;
     }
 
     @Override

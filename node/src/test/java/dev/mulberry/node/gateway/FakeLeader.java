@@ -5,6 +5,7 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.feed.FeedService;
+import dev.mulberry.node.feed.ReadScheduler;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.FixedLoopContext;
@@ -66,7 +67,7 @@ final class FakeLeader extends InMemoryLeader {
         loop = new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), venue, venue, executor, venue.random);
         SnapshotMetadata metadata = new SnapshotMetadata(1, term, SnapshotMetadata.EMPTY.configuration());
         raftGroup = new RaftGroup(node.getNodeId(), RaftSettings.DEFAULTS, null, venue.random, metadata);
-        service = new FeedService(this);
+        service = new FeedService(this, new ReadScheduler());
         service.onLeadershipGained();
         announceLeadership();
     }

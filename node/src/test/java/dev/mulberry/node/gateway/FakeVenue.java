@@ -18,6 +18,7 @@ import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.storage.ManualExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,11 +70,15 @@ final class FakeVenue implements TimeSource, Transport {
     private long nowMillis = 1000;
 
     FakeVenue(long seed) {
+        this(seed, NodeSettings.DEFAULT_HEAP_BYTES);
+    }
+
+    FakeVenue(long seed, long heapBytes) {
         random = new SplittableRandom(seed);
         List<Integer> nodeIds =
                 IntStream.range(0, 9).mapToObj(i -> NodeId.of(i / 3, i % 3 + 1)).toList();
         Topology topology = new Topology(3, SHARD_COUNT, 3, nodeIds);
-        NodeSettings settings = new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE);
+        NodeSettings settings = new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE, Duration.ZERO, false, false, heapBytes);
         for (int nodeId : nodeIds) {
             NodeContext node = new NodeContext(nodeId, topology, settings, new ClockGuard(this), createReferenceData());
             LoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, gatewayExecutor, random);

@@ -58,7 +58,8 @@ public record NodeResources(
                 1,
                 historyRetention,
                 backgroundApply,
-                fastFailureDetection);
+                fastFailureDetection,
+                (long) heapMebibytes << 20);
     }
 
     /** Returns the number of loops on the order path, which is all but the control loop. */

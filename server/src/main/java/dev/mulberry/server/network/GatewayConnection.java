@@ -34,6 +34,11 @@ final class GatewayConnection extends LoopConnection implements ClientConnection
     }
 
     @Override
+    public void setInputPaused(boolean paused) {
+        getStream().setInputPaused(paused);
+    }
+
+    @Override
     void attachToLoop() {
         listener = ((ClientAcceptor) thread.getLoop()).acceptConnection(this);
     }

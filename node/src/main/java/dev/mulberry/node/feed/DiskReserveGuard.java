@@ -1,0 +1,53 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.node.shard.Shard;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Keeps one account from filling the disk space that is reserved for cancels. A cancel that stops a posting or an order is always
+ * admitted, and nothing can add those meanwhile. Other cancels also log events, so each account gets a fixed number of them.
+ */
+final class DiskReserveGuard {
+    /** Per account and shard, once for cancels that stop nothing and once for mass cancels. */
+    static final int ALLOWANCE = 4096;
+
+    private final Int2IntCounterMap ineffectiveCancelCounts = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap massCancelCounts = new Int2IntCounterMap(0);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final CancelCommandDecoder cancel = new CancelCommandDecoder();
+    private final Shard shard;
+
+    DiskReserveGuard(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** Returns whether a command that is exempt from refusals for load may be proposed. */
+    boolean admitCommand(int accountId, DirectBuffer command) {
+        if (!shard.getNodeContext().isDiskNearlyFull()) {
+            if (!ineffectiveCancelCounts.isEmpty() || !massCancelCounts.isEmpty()) {
+                ineffectiveCancelCounts.clear();
+                massCancelCounts.clear();
+            }
+            return true;
+        }
+        return switch (header.wrap(command, 0).templateId()) {
+            case CancelCommandDecoder.TEMPLATE_ID ->
+                stopsTarget(command) || tryCount(ineffectiveCancelCounts, accountId);
+            case MassCancelCommandDecoder.TEMPLATE_ID -> tryCount(massCancelCounts, accountId);
+            default -> true;
+        };
+    }
+
+    private boolean stopsTarget(DirectBuffer command) {
+        cancel.wrapAndApplyHeader(command, 0, header);
+        return shard.getEngine().isFillable(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId());
+    }
+
+    private static boolean tryCount(Int2IntCounterMap counts, int accountId) {
+        return counts.get(accountId) < ALLOWANCE && counts.incrementAndGet(accountId) > 0;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.mulberry.node.gateway;
+
+/** What all sessions of one account use of one gateway loop. Plain data. */
+final class AccountUsage {
+    /** Indexed by {@link ClientResource}. Only {@link MemoryLimit} changes it. */
+    final long[] usedUnits = new long[ClientResource.values().length];
+
+    /** The commands that count against the account's window; see {@link ThrottledCommands}. */
+    int windowCommandCount;
+
+    /** One bit for each shard at which the account has throttled commands. */
+    long throttledShardMask;
+
+    /** The rows that the account's input has cost since the poll {@link #inputPollNumber}. */
+    long inputRowCount;
+
+    long inputPollNumber;
+}

@@ -1,0 +1,106 @@
+package dev.mulberry.node.gateway;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One shard's commands of the accounts that have used their <em>window</em>, which is the number of commands that an account may
+ * have on their way from one gateway loop, over all shards. The queue of an account that sends too much thus forms here, and not
+ * in front of other accounts at the leaders. An account's commands for one shard stay in order.
+ */
+final class ThrottledCommands {
+    /** About three milliseconds of a shard loop. */
+    static final int WINDOW_SIZE = 1024;
+
+    /** What an account sends to each shard per round trip in any case, so that a stalled shard cannot block the others. */
+    static final int MIN_BATCH_SIZE = 8;
+
+    private static final class Backlog {
+        final ArrayDeque<PendingCommand> commands = new ArrayDeque<>();
+
+        /** The number that the last released command has at most. */
+        long lastCommandNumber;
+    }
+
+    private final Map<AccountUsage, Backlog> backlogs = new LinkedHashMap<>();
+    private final CommandPool pool;
+    private final long shardBit;
+    private final int windowSize;
+    private int commandCount;
+
+    ThrottledCommands(GatewayContext context, int shardId) {
+        pool = context.getCommandPool();
+        shardBit = 1L << shardId;
+        windowSize = context.scaleSize(WINDOW_SIZE, 32);
+    }
+
+    int getSize() {
+        return commandCount;
+    }
+
+    /** Returns how many of these commands will be sent before a new one of {@code account}, if the accounts progress equally. */
+    int countCommandsAhead(AccountUsage account) {
+        Backlog backlog = commandCount == 0 ? null : backlogs.get(account);
+        return backlog == null ? 0 : Math.min(commandCount, backlog.commands.size() * backlogs.size());
+    }
+
+    /** Adds {@code command} to {@code released} if its account may send it, and otherwise keeps it. */
+    void addCommand(PendingCommand command, ArrayDeque<PendingCommand> released) {
+        AccountUsage account = command.getSession().getUsage();
+        if (account.windowCommandCount < windowSize && (account.throttledShardMask & shardBit) == 0) {
+            command.setInWindow(true);
+            released.add(command);
+        } else {
+            account.throttledShardMask |= shardBit;
+            backlogs.computeIfAbsent(account, _ -> new Backlog()).commands.add(command);
+            addToCount(1);
+        }
+    }
+
+    /**
+     * Moves the commands that their accounts may now send to {@code released}.
+     *
+     * @param firstNumber the number of the oldest command in flight, or {@code nextNumber} if there is none
+     * @param nextNumber the number that the head of {@code released} will get
+     */
+    void releaseCommands(ArrayDeque<PendingCommand> released, long firstNumber, long nextNumber) {
+        if (commandCount == 0) {
+            return;
+        }
+        boolean idle = firstNumber == nextNumber;
+        updateBacklogs((account, backlog) -> {
+            int minCount = idle || backlog.lastCommandNumber < firstNumber ? MIN_BATCH_SIZE : 0;
+            int count = Math.min(backlog.commands.size(), Math.max(minCount, windowSize - account.windowCommandCount));
+            for (; count > 0; count--) {
+                backlog.commands.element().setInWindow(true);
+                released.add(backlog.commands.remove());
+                backlog.lastCommandNumber = nextNumber + released.size() - 1;
+            }
+        });
+    }
+
+    /** Passes each account's commands to {@code action}, which may remove some. */
+    void visitCommands(Consumer<ArrayDeque<PendingCommand>> action) {
+        updateBacklogs((_, backlog) -> action.accept(backlog.commands));
+    }
+
+    private void updateBacklogs(BiConsumer<AccountUsage, Backlog> update) {
+        backlogs.forEach((account, backlog) -> {
+            int previousCount = backlog.commands.size();
+            update.accept(account, backlog);
+            addToCount(backlog.commands.size() - previousCount);
+            if (backlog.commands.isEmpty()) {
+                account.throttledShardMask &= ~shardBit;
+            }
+        });
+        backlogs.values().removeIf(backlog -> backlog.commands.isEmpty());
+    }
+
+    private void addToCount(int delta) {
+        commandCount += delta;
+        pool.addThrottledCommands(delta);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.mulberry.node.gateway;
+
+import static dev.mulberry.protocol.ReportType.FILL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.BookQueryEncoder;
+import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.MassCancelAcceptedDecoder;
+import dev.mulberry.protocol.PostEncoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One account sends far too much, and another on the same gateway loop must not notice. */
+class FairnessTest extends VenueFixture {
+    private final FakeClient flooder = venue.connect("a2", "trader-2");
+
+    @Test
+    void anOrderOvertakesAFloodOfMassCancelsWhichAreAllAccepted() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 10;
+        flooder.sendTogether(() -> LongStream.rangeClosed(1, 5000).forEach(flooder::cancelAll));
+        venue.runMillis(50);
+
+        trader.buy(1, 0, 1);
+        venue.runMillis(6);
+        assertThat(trader.getReportTypes()).containsExactly(FILL);
+
+        venue.runMillis(1000);
+        assertThat(flooder.mapMessages(new MassCancelAcceptedDecoder(), MassCancelAcceptedDecoder::requestId))
+                .hasSize(5000)
+                .isSorted();
+    }
+
+    @Test
+    void onlyTheAccountThatOverloadsAShardIsRefusedOrDelayed() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 10;
+        for (int round = 1; round <= 300; round++) {
+            LongStream.range(200L * round, 200L * round + 200).forEach(requestId -> flooder.buy(requestId, 0, 1));
+            trader.buy(round, 0, 1);
+            venue.runMillis(6);
+            assertThat(trader.reports).hasSize(round);
+        }
+
+        assertThat(flooder.reasons).containsOnly(Reason.OVERLOADED);
+    }
+
+    @Test
+    void throttledCommandsStayInOrderThroughALeaderChange() {
+        leader.maxCommandsPerStep = 5;
+        LongStream.rangeClosed(1, 300).forEach(requestId -> flooder.buy(requestId, 0, 1));
+        venue.runMillis(20);
+        leader.electLeader();
+        buyUnits(flooder, 301, 100);
+        venue.runMillis(200);
+
+        assertThat(flooder.reports)
+                .extracting(FakeClient.Report::requestId)
+                .hasSize(400)
+                .isSorted();
+    }
+
+    @Test
+    void aStalledShardDoesNotBlockTheAccountsCancelsAtAnother() {
+        leader.committing = false;
+        buyUnits(flooder, 1, 200);
+        flooder.cancel(300, 1, 299);
+        venue.runMillis(3);
+
+        assertThat(flooder.getReportTypes()).containsExactly(ReportType.CANCEL_PENDING);
+    }
+
+    @Test
+    void inputBeyondTheBudgetWaitsWithItsSocketPausedAndKeepsItsOrder() {
+        int messageCount = 10_000;
+        flooder.sendTogether(() -> LongStream.range(0, messageCount)
+                .forEach(sequence ->
+                        flooder.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence))));
+        trader.buy(1, 0, 1);
+        venue.runMillis(3);
+
+        assertThat(trader.getReportTypes()).containsExactly(FILL);
+        assertThat(flooder.inputPaused).isTrue();
+        assertThat(listEchoes())
+                .hasSizeLessThanOrEqualTo((SessionInput.ROWS_PER_ACCOUNT + 3 * GatewayContext.ROWS_PER_POLL)
+                        / SessionInput.ROWS_PER_MESSAGE);
+
+        venue.runMillis(10);
+        assertThat(flooder.inputPaused).isFalse();
+        assertThat(listEchoes()).hasSize(messageCount).isSorted();
+    }
+
+    @Test
+    void aCancelInWaitingInputRunsAlthoughItsConnectionHasClosed() {
+        dealer.sendTogether(() -> {
+            LongStream.range(0, 2000)
+                    .forEach(sequence ->
+                            dealer.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence)));
+            dealer.cancel(2, 0, 1);
+        });
+        dealer.disconnect();
+        venue.runMillis(50);
+
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+    }
+
+    @Test
+    void deepBookSubscriptionsShareTheLeadersBudgetWithAnotherAccountsRead() {
+        int levelCount = 500;
+        for (int level = 1; level < levelCount; level++) {
+            long price = FakeClient.PRICE + level;
+            dealer.sendMessage(
+                    new PostEncoder(),
+                    post -> post.requestId(price).side(Side.SELL).price(price).quantity(30));
+            venue.runMillis(level % 10 == 0 ? 1 : 0);
+        }
+        venue.runMillis(20);
+        IntStream.range(levelCount, levelCount + 200)
+                .forEach(depth -> flooder.sendMessage(
+                        new BookQueryEncoder(),
+                        query -> query.queryId(depth).depth(depth).updateIntervalMillis(1)));
+        venue.runMillis(40);
+        trader.queryBook(0, 0);
+        venue.runMillis(5);
+
+        assertThat(trader.getTemplateIds()).contains(BookDecoder.TEMPLATE_ID);
+        // Each book takes the budget of two milliseconds.
+        assertThat(flooder.mapMessages(new BookDecoder(), BookDecoder::queryId)).hasSizeBetween(10, 25);
+        venue.runMillis(1000);
+        assertThat(flooder.mapMessages(new BookDecoder(), book -> book.levels().count()))
+                .hasSize(200)
+                .containsOnly(levelCount);
+    }
+
+    @Test
+    void repeatedCancelsCannotUseUpTheDiskReserveButAnEffectiveOneIsAccepted() {
+        leader.getNodeContext().setDiskNearlyFull(true);
+        dealer.sendTogether(
+                () -> LongStream.range(10, 5010).forEach(requestId -> dealer.cancel(requestId, 0, requestId - 5)));
+        flooder.sendTogether(() -> LongStream.rangeClosed(1, 5000).forEach(flooder::cancelAll));
+        venue.runMillis(1000);
+        assertThat(dealer.reasons).hasSize(5000 - 4096).containsOnly(Reason.DISK_FULL);
+        assertThat(flooder.reasons).hasSize(5000 - 4096).containsOnly(Reason.DISK_FULL);
+
+        dealer.cancel(6000, 0, 1);
+        trader.cancelAll(1);
+        venue.runMillis(50);
+
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(trader.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
+    }
+
+    private List<Long> listEchoes() {
+        return flooder.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence);
+    }
+}

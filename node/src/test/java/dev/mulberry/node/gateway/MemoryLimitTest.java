@@ -1,0 +1,137 @@
+package dev.mulberry.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.BookQueryEncoder;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.Reason;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MemoryLimitTest {
+    private final FakeVenue venue = new FakeVenue(1, 256 << 20);
+    private final NodeSettings settings = venue.getNode(NodeId.parseName("a1")).getSettings();
+    private final FakeClient neighbour = venue.connect("a1", "trader-2");
+
+    @Test
+    void refusesAnAccountsLogonBeyondItsConnectionsUntilOneCloses() {
+        List<FakeClient> clients = logOn("trader-1", 65);
+        assertThat(clients).filteredOn(client -> client.closed).containsExactly(clients.getLast());
+        assertThat(clients.getLast().details)
+                .containsExactly("the account is at its limit of 64 connections on this gateway loop");
+
+        clients.getFirst().disconnect();
+        venue.runMillis(1);
+
+        assertThat(logOn("trader-1", 1)).noneMatch(client -> client.closed);
+    }
+
+    @Test
+    void aFullLoopTakesOnlyEachAccountsFirstConnection() {
+        IntStream.range(10, 42).forEach(number -> logOn("trader-" + number, 64));
+
+        List<FakeClient> clients = logOn("operator", 2);
+
+        assertThat(clients.getFirst().closed).isFalse();
+        assertThat(clients.getLast().details)
+                .containsExactly("this gateway loop is at its limit of 2048 connections, which follows from heap_mib");
+    }
+
+    @Test
+    void boundsTheOutputOfAnAccountWhoseConnectionsQueryAndNeverRead() {
+        NodeContext node = venue.getNode(NodeId.parseName("a1"));
+        node.setReferenceData(node.getReferenceData()
+                .withInstruments(IntStream.range(4, 4096)
+                        .mapToObj(id -> new Instrument(id, "BOND" + id, 0))
+                        .toList()));
+        List<FakeClient> clients = logOn("trader-1", 60);
+        clients.forEach(client -> client.reading = false);
+        for (int round = 0; round < 10; round++) {
+            clients.forEach(client -> client.sendMessage(new InstrumentQueryEncoder(), query -> query.queryId(1)));
+            venue.runMillis(60);
+            assertThat(clients.stream()
+                            .filter(client -> !client.closed)
+                            .mapToLong(FakeClient::getUnsentBytes)
+                            .sum())
+                    .isLessThan(2 * ClientResource.BUFFERS.getAccountLimit(settings));
+        }
+
+        assertThat(clients).flatExtracting(client -> client.reasons).containsOnly(Reason.SLOW_CONSUMER);
+        assertNeighbourReadsABook();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, QUERIES", "1000, BOOK_SUBSCRIPTIONS"})
+    void limitsReadsOverAllSessionsOfAnAccountAndReleasesThemWithTheirSession(
+            int updateIntervalMillis, ClientResource resource) {
+        long limit = resource.getAccountLimit(settings);
+        List<FakeClient> clients = logOn("trader-1", 2);
+        venue.silentShardId = 1;
+        sendBookQueries(clients.getFirst(), limit, updateIntervalMillis);
+        sendBookQueries(clients.getLast(), 1, updateIntervalMillis);
+        assertThat(clients.getFirst().details).isEmpty();
+        assertNeighbourReadsABook();
+
+        clients.getFirst().disconnect();
+        venue.runMillis(10);
+        sendBookQueries(clients.getLast(), limit, updateIntervalMillis);
+
+        assertThat(clients.getLast().details)
+                .singleElement()
+                .asString()
+                .contains("limit of " + limit + " " + resource.getDescription());
+    }
+
+    @Test
+    void refusesOnlyTheCancelsOfTheAccountThatHasTooManyUnanswered() {
+        long limit = ClientResource.COMMANDS.getAccountLimit(settings);
+        FakeClient flooder = venue.connect("a1", "trader-1");
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        flooder.sendTogether(() -> LongStream.rangeClosed(0, limit).forEach(index -> flooder.cancel(2 + index, 0, 1)));
+        venue.runMillis(100);
+        neighbour.buy(1, 0, 1);
+        neighbour.cancel(2, 0, 1);
+        venue.runMillis(5);
+
+        assertThat(flooder.details)
+                .containsExactly(
+                        "the account is at its limit of " + limit + " unanswered requests on this gateway loop");
+        assertThat(neighbour.reasons).isEmpty();
+    }
+
+    private List<FakeClient> logOn(String account, int connectionCount) {
+        List<FakeClient> clients = Stream.generate(
+                        () -> venue.openConnection("a1").logOn(account, FakeVenue.SECRET))
+                .limit(connectionCount)
+                .toList();
+        venue.runMillis(1);
+        return clients;
+    }
+
+    private void sendBookQueries(FakeClient client, long queryCount, int updateIntervalMillis) {
+        client.sendTogether(() -> LongStream.range(0, queryCount)
+                .forEach(queryId -> client.sendMessage(
+                        new BookQueryEncoder(),
+                        query -> query.queryId(queryId)
+                                .instrumentId(1)
+                                .depth(1)
+                                .updateIntervalMillis(updateIntervalMillis))));
+        venue.runMillis(50);
+    }
+
+    private void assertNeighbourReadsABook() {
+        neighbour.queryBook(0, 0);
+        venue.runMillis(3);
+        assertThat(neighbour.getTemplateIds()).contains(BookDecoder.TEMPLATE_ID);
+    }
+}
