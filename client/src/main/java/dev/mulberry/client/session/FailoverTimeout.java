@@ -38,6 +38,11 @@ final class FailoverTimeout {
         return Math.max(configuredNanos, Math.min(raisedNanos, MAX_RAISED_NANOS));
     }
 
+    /** Returns by how much the timeout exceeds its configured value. */
+    long getIncreaseNanos(long nowNanos) {
+        return getNanos(nowNanos) - configuredNanos;
+    }
+
     void recordRoundTrip(long roundTripNanos, long nowNanos) {
         // A sample within the configured timeout may include a retransmission, and needs a second one to confirm it.
         long confirmedNanos =

@@ -45,6 +45,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Long enough for a session to read the reports that may be queued ahead of an answer. */
     private static final long ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    private static final long MIN_ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final int nodeIndex;
     private final SessionOptions options;
     private final LongSupplier nanoClock;
@@ -128,11 +130,17 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         return logon != null && lastReceivedNanos >= timeNanos;
     }
 
-    void expectAnswer(long nowNanos) {
+    /**
+     * Starts to wait for the answer to a request. A session whose failover timeout is raised gives a listener that time to read
+     * its reports in any case, so {@code timeoutIncreaseNanos} is not waited for twice.
+     */
+    void expectAnswer(long nowNanos, long timeoutIncreaseNanos) {
         if (waitingSinceNanos == NOT_WAITING) {
             waitingSinceNanos = nowNanos;
         }
-        answerDeadlineNanos = Math.min(answerDeadlineNanos, nowNanos + ANSWER_OVERDUE_NANOS);
+        answerDeadlineNanos = Math.min(
+                answerDeadlineNanos,
+                nowNanos + Math.max(MIN_ANSWER_OVERDUE_NANOS, ANSWER_OVERDUE_NANOS - timeoutIncreaseNanos));
     }
 
     /** Records that the node has answered something, or has nothing to answer. */
@@ -147,7 +155,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
             heartbeatSentNanos = nowNanos;
             FrameWriter writer = getWriter();
             writer.endFrame(writer.beginFrame(new HeartbeatEncoder()).sequence(nowNanos));
-            expectAnswer(nowNanos);
+            expectAnswer(nowNanos, 0);
         }
     }
 

@@ -136,7 +136,7 @@ final class SiteLinks implements GatewayLink.Owner {
         }
         GatewayLink polledPrimary = primary;
         if (answerExpected) {
-            polledPrimary.expectAnswer(nowNanos);
+            polledPrimary.expectAnswer(nowNanos, timeout.getIncreaseNanos(nowNanos));
         }
         long deadlineNanos = Math.min(
                 maintainSpare(polledPrimary, nowNanos), active && !answerExpected ? returnDueNanos : Long.MAX_VALUE);
@@ -295,7 +295,8 @@ final class SiteLinks implements GatewayLink.Owner {
                 return dueNanos;
             }
             spare = openLink();
-        } else if (suspect && spare.getHeartbeatAgeNanos(nowNanos) > SILENT_SPARE_TIMEOUT_NANOS) {
+        } else if (suspect && site != UNKNOWN_SITE && spare.getSilenceNanos(nowNanos) > SILENT_SPARE_TIMEOUT_NANOS) {
+            // The spare owes its logon or a heartbeat. Before the session's first logon no request waits for it.
             closeSpare();
             spare = openLink();
         } else if (suspect && !spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.FakeSite.NodeState;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +81,23 @@ class FailoverTest extends SessionFixture {
         sendRequest(new Cancel(2, BOND, 1));
 
         sendFillsOfEarlierRequest(fillsPerRead, 1_800);
+
+        assertThat(site.getActive().requestIds).containsExactly(2L);
+    }
+
+    @Test
+    void aTimeoutThatASlowRecoveryRaisedDoesNotAddToTheWaitForAnOverdueAnswer() {
+        startSession(OPTIONS);
+        Arrays.fill(site.nodeStates, NodeState.PAUSED);
+        sendOrder(1);
+        advanceMillis(500);
+        Arrays.fill(site.nodeStates, NodeState.RUNNING);
+        site.getActive().sendFill(1, 1);
+        advanceMillis(100);
+        site.getActive().inputStalled = true;
+        sendRequest(new Cancel(2, BOND, 1));
+
+        sendFillsOfEarlierRequest(1, 2_100);
 
         assertThat(site.getActive().requestIds).containsExactly(2L);
     }
@@ -190,6 +209,23 @@ class FailoverTest extends SessionFixture {
         advanceMillis(3_200);
 
         assertThat(site.getActive().requestIds).containsExactly(2L);
+    }
+
+    @Test
+    void triesTheThirdNodeWhenItsConnectionStallsWhileANewStandbyHangsBeforeItsLogon() {
+        for (int pausedOffset = 1; pausedOffset <= 2; pausedOffset++) {
+            site = new FakeSite(0);
+            startSession(OPTIONS);
+            site.getActive().listener.onClosed(new MulberryException(Reason.UNAVAILABLE, "connection reset"));
+            advanceMillis(5);
+            site.getActive().stalledStepCount = Integer.MAX_VALUE;
+            site.nodeStates[(site.getActive().nodeIndex + pausedOffset) % 3] = NodeState.PAUSED;
+            sendRequest(new Cancel(2, BOND, 1));
+
+            advanceMillis(3_500);
+
+            assertThat(site.getActive().requestIds).containsExactly(2L);
+        }
     }
 
     @Test

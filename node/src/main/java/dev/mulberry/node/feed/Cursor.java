@@ -58,6 +58,11 @@ public final class Cursor {
         return positionA >= other.positionA && positionB >= other.positionB && positionC >= other.positionC;
     }
 
+    /** Returns whether this cursor has reached at least one position of {@code other}. */
+    public boolean reachesAnyOf(Cursor other) {
+        return positionA >= other.positionA || positionB >= other.positionB || positionC >= other.positionC;
+    }
+
     public boolean hasNegativePosition() {
         return (positionA | positionB | positionC) < 0;
     }

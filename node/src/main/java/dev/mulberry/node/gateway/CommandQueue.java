@@ -1,10 +1,12 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.CommandEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -59,6 +61,9 @@ final class CommandQueue {
     private final CommandPool pool;
     private final ShardProgress progress;
     private final AdmissionControl admission;
+    /** For each origin, the least position that a held command waits for. */
+    private final Cursor heldThreshold = new Cursor().setAll(_ -> Long.MAX_VALUE);
+
     private long firstNumber = 1;
     private long nextNumber = 1;
     private long nextExpiryNanos;
@@ -98,6 +103,7 @@ final class CommandQueue {
             unsent.add(command);
         } else {
             held.add(command);
+            lowerHeldThreshold(command.requiredCursor);
             return false;
         }
         return true;
@@ -178,21 +184,40 @@ final class CommandQueue {
                 completeCommand(command);
             }
         }
+        if (held.isEmpty() || !progress.getCursor().reachesAnyOf(heldThreshold)) {
+            return;
+        }
+        heldThreshold.setAll(_ -> Long.MAX_VALUE);
         for (int remainingCount = held.size(); remainingCount > 0; remainingCount--) {
             addCommand(held.remove());
         }
     }
 
+    /** Has the held commands examined at the end of this batch, because a stream may have started or a log has closed. */
+    void requestHeldScan() {
+        heldThreshold.setAll(0, 0, 0);
+    }
+
+    boolean isExpiryDue(long nowNanos) {
+        return nowNanos >= nextExpiryNanos;
+    }
+
     void expireCommands(long nowNanos, boolean partlyCutOff) {
-        if (nowNanos >= nextExpiryNanos) {
-            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
-            overdueCancels.beginScan(partlyCutOff);
-            expireFrom(held, nowNanos);
-            expireFrom(released, nowNanos);
-            if (throttled.getSize() > 0) {
-                throttled.visitCommands(commands -> expireOldest(commands, nowNanos));
+        nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+        overdueCancels.beginScan(partlyCutOff);
+        expireFrom(held, nowNanos);
+        expireFrom(released, nowNanos);
+        if (throttled.getSize() > 0) {
+            throttled.visitCommands(commands -> expireOldest(commands, nowNanos));
+        }
+        expireFrom(unsent, nowNanos);
+    }
+
+    private void lowerHeldThreshold(Cursor requiredCursor) {
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            if (requiredCursor.get(origin) > progress.getCursor().get(origin)) {
+                heldThreshold.set(origin, Math.min(heldThreshold.get(origin), requiredCursor.get(origin)));
             }
-            expireFrom(unsent, nowNanos);
         }
     }
 

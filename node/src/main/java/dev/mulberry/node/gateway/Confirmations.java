@@ -6,8 +6,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -15,14 +14,14 @@ import org.agrona.collections.LongArrayQueue;
  *
  * <p>Live fills arrive in log order, so they wait in a queue, and an advance of the confirmed position touches only the
  * sessions that it concerns. Other fills (replayed, repeated, from another site, or beyond the queue's capacity during
- * a partition) take one entry per session, which hears of every advance until its newest fill is confirmed.
+ * a partition) take one entry per session in {@link UnorderedFills}.
  */
 final class Confirmations {
     private static final int QUEUE_CAPACITY = 32 * 1024;
 
     private final LongArrayQueue queuedPositions = new LongArrayQueue();
     private final ArrayDeque<ReportStream> queuedStreams = new ArrayDeque<>();
-    private final Map<ReportStream, Cursor> unorderedFills = new LinkedHashMap<>();
+    private final UnorderedFills[] unorderedFillsByOrigin = new UnorderedFills[Protocol.MAX_SITE_COUNT];
     private final Cursor confirmed = new Cursor();
     private final ConfirmationEncoder encoder = new ConfirmationEncoder();
     private final short shardId;
@@ -32,11 +31,17 @@ final class Confirmations {
     private long lastQueuedPosition;
     private int closedSessionCount;
 
+    /** One bit for each origin that may have unordered fills, so that an ordinary batch touches none of them. */
+    private int unorderedOriginMask;
+
     Confirmations(GatewayContext context, int shardId) {
         this.shardId = (short) shardId;
         site = context.getNode().getSite();
         hasSecondSite = context.getNode().getTopology().getSiteCount() > 1;
         queueCapacity = context.scaleSize(QUEUE_CAPACITY, 8);
+        Arrays.setAll(
+                unorderedFillsByOrigin,
+                origin -> new UnorderedFills((stream, position) -> sendConfirmation(stream, origin, position)));
     }
 
     /** Records a fill of this site's log that was just reported. */
@@ -48,6 +53,8 @@ final class Confirmations {
             queuedPositions.addLong(position);
             queuedStreams.add(stream);
             lastQueuedPosition = position;
+        } else if (hasSecondSite && position > confirmed.get(site)) {
+            awaitConfirmation(stream, site, position);
         } else {
             addUnorderedFills(stream, site, position);
         }
@@ -59,30 +66,27 @@ final class Confirmations {
             return;
         }
         sendConfirmation(stream, origin, Math.min(position, confirmed.get(origin)));
-        if (position > confirmed.get(origin)) {
-            Cursor newest = unorderedFills.computeIfAbsent(stream, _ -> new Cursor());
-            newest.set(origin, Math.max(position, newest.get(origin)));
-        }
+        awaitConfirmation(stream, origin, position);
     }
 
     /** Forgets the fills beyond the end of a closed log, and returns whether the session had any. */
     boolean removeLostFills(ReportStream stream, int origin, ShardProgress progress) {
-        Cursor newest = unorderedFills.get(stream);
-        if (newest == null) {
-            return false;
+        long position = unorderedFillsByOrigin[origin].getNewestPosition(stream);
+        long survivingPosition = progress.clampToCutoff(origin, position);
+        if (survivingPosition != position) {
+            unorderedFillsByOrigin[origin].setNewestPosition(stream, survivingPosition);
         }
-        long position = newest.get(origin);
-        return newest.set(origin, progress.clampToCutoff(origin, position)).get(origin) != position;
+        return survivingPosition != position;
     }
 
     /** Takes the confirmed position of this site's log. Another site's events are confirmed by being here. */
-    void advancePosition(long localConfirmedPosition, Cursor feedCursor) {
+    void advancePosition(long localConfirmedPosition, Cursor feedCursor, long nowNanos) {
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
             long position = origin == site ? localConfirmedPosition : feedCursor.get(origin);
-            long previousPosition = confirmed.get(origin);
-            confirmed.set(origin, Math.max(position, previousPosition));
-            if (position > previousPosition && !unorderedFills.isEmpty()) {
-                confirmUnorderedFills(origin, previousPosition);
+            confirmed.set(origin, Math.max(position, confirmed.get(origin)));
+            if ((unorderedOriginMask & (1 << origin)) != 0) {
+                unorderedFillsByOrigin[origin].confirmThrough(confirmed.get(origin), nowNanos);
+                unorderedOriginMask &= unorderedFillsByOrigin[origin].isEmpty() ? ~(1 << origin) : -1;
             }
         }
         while (!queuedPositions.isEmpty() && queuedPositions.peekLong() <= confirmed.get(site)) {
@@ -96,7 +100,9 @@ final class Confirmations {
 
     /** Releases closed sessions, which a long partition would otherwise keep in memory. Amortized constant time. */
     void onSessionClosed(ReportStream closedStream) {
-        unorderedFills.remove(closedStream);
+        for (UnorderedFills fills : unorderedFillsByOrigin) {
+            fills.removeStream(closedStream);
+        }
         if (++closedSessionCount * 32L < queuedStreams.size()) {
             return;
         }
@@ -111,13 +117,12 @@ final class Confirmations {
         }
     }
 
-    private void confirmUnorderedFills(int origin, long previousPosition) {
-        unorderedFills.forEach((stream, newest) -> {
-            if (newest.get(origin) > previousPosition) {
-                sendConfirmation(stream, origin, Math.min(newest.get(origin), confirmed.get(origin)));
-            }
-        });
-        unorderedFills.values().removeIf(confirmed::covers);
+    private void awaitConfirmation(ReportStream stream, int origin, long position) {
+        UnorderedFills fills = unorderedFillsByOrigin[origin];
+        if (position > confirmed.get(origin) && position > fills.getNewestPosition(stream)) {
+            fills.setNewestPosition(stream, position);
+            unorderedOriginMask |= 1 << origin;
+        }
     }
 
     private void sendConfirmation(ReportStream stream, int origin, long position) {

@@ -38,6 +38,7 @@ import dev.mulberry.protocol.UnsubscribeDecoder;
 import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,7 @@ public final class GatewayLoop implements ClientAcceptor {
     private final RequestHandler requests;
     private final QueryHandler queries;
     private final OperatorRelay operatorRelay;
+    private final BooleanSupplier partialReachability = this::reachesOnlySomeNodes;
     private long channelDeadlineNanos;
 
     public GatewayLoop(NodeContext node, LoopContext loop) {
@@ -143,14 +145,20 @@ public final class GatewayLoop implements ClientAcceptor {
         }
         for (; shardMask != 0; shardMask &= shardMask - 1) {
             ShardChannel channel = channels.get(Long.numberOfTrailingZeros(shardMask));
-            channelDeadlineNanos = Math.min(
-                    channelDeadlineNanos,
-                    channel.poll(nowNanos, /* partlyCutOff= */ !channel.isEstablished() && hasEstablishedChannel()));
+            channelDeadlineNanos = Math.min(channelDeadlineNanos, channel.poll(nowNanos, partialReachability));
         }
     }
 
-    private boolean hasEstablishedChannel() {
-        return channels.stream().anyMatch(ShardChannel::isEstablished);
+    /** If leaders on every node answer, a shard's silence is not this node's fault, and moving its sessions only adds load. */
+    private boolean reachesOnlySomeNodes() {
+        long reachedCount = channels.stream()
+                .filter(ShardChannel::isEstablished)
+                .mapToInt(channel -> Address.getNodeId(channel.getLeaderAddress()))
+                .distinct()
+                .count();
+        NodeContext node = context.getNode();
+        return reachedCount > 0
+                && reachedCount < node.getTopology().getNodeIds(node.getSite()).size();
     }
 
     private void onFeedMessage(ShardChannel channel, int templateId) {

@@ -5,6 +5,8 @@ import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.MessageBounds;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
@@ -160,7 +162,8 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
             if (report.reportType() == ReportType.FILL) {
                 Confirmations confirmations =
                         channels.get(query.shardId).getReports().getConfirmations();
-                confirmations.addUnorderedFills(session.getStream(query.shardId), report.origin(), report.position());
+                int origin = MessageBounds.checkField("origin", report.origin(), 0, Protocol.MAX_SITE_COUNT - 1);
+                confirmations.addUnorderedFills(session.getStream(query.shardId), origin, report.position());
             }
         }
     }

@@ -18,8 +18,11 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.MalformedFrameException;
+import dev.mulberry.protocol.MessageBounds;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A gateway loop's subscription to the leader of one shard.
@@ -161,19 +164,23 @@ final class ShardChannel {
             readItem(reader);
         }
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
-        reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor());
-        commands.onBatchEnd(header.appliedCommandNumber(), context.getNowNanos());
+        long nowNanos = context.getNowNanos();
+        reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);
+        commands.onBatchEnd(header.appliedCommandNumber(), nowNanos);
         answerDeadlineNanos = Loop.NO_DEADLINE;
         context.requestChannelPoll(shardId);
     }
 
-    /** @param partlyCutOff whether the loop reaches the leader of another shard, but not of this one */
-    long poll(long nowNanos, boolean partlyCutOff) {
+    /** @param partialReachability tells whether the loop reaches leaders on some nodes of its site, but not on all */
+    long poll(long nowNanos, BooleanSupplier partialReachability) {
 
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
-        commands.expireCommands(nowNanos, partlyCutOff);
+        if (commands.isExpiryDue(nowNanos)) {
+            commands.expireCommands(
+                    nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
+        }
         if (isEstablished()) {
             reports.getReplays().writeRequests(batch);
             commands.writeCommands(batch);
@@ -213,7 +220,10 @@ final class ShardChannel {
     private void readItem(BatchReader reader) {
         switch (reader.getTemplateId()) {
             case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(eventDecoder), reader);
-            case ReplayPageDecoder.TEMPLATE_ID -> reports.onReplayPage(reader.decode(new ReplayPageDecoder()), reader);
+            case ReplayPageDecoder.TEMPLATE_ID -> {
+                reports.onReplayPage(reader.decode(new ReplayPageDecoder()), reader);
+                commands.requestHeldScan();
+            }
             case CommandRefusedDecoder.TEMPLATE_ID ->
                 commands.onRefused(reader.decode(refusedDecoder).commandNumber(), Reason.get(refusedDecoder.reason()));
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
@@ -230,6 +240,8 @@ final class ShardChannel {
     }
 
     private void onLogClosed(ClosedLogDecoder closedLog) {
+        MessageBounds.checkField("origin", closedLog.origin(), 0, Protocol.MAX_SITE_COUNT - 1);
+        commands.requestHeldScan();
         if (progress.addClosedLog(closedLog.origin(), closedLog.lastPosition())) {
             for (Session session : context.getSubscribedSessions()) {
                 reports.onLogClosed(session.getStream(shardId), closedLog.origin(), closedLog.lastPosition());

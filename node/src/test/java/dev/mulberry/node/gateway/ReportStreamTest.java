@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.gateway.FakeClient.Report;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.LogClosedDecoder;
 import dev.mulberry.protocol.Reason;
@@ -207,5 +208,29 @@ class ReportStreamTest extends VenueFixture {
         dealer.reading = true;
         venue.runMillis(2000);
         assertThat(dealer.getReportTypes()).containsSubsequence(ReportType.CANCEL_PENDING, FILL, ReportType.CANCELLED);
+    }
+
+    @Test
+    void aCatchUpSendsEachSessionFewConfirmations() {
+        List<FakeClient> traders = IntStream.rangeClosed(2, 100)
+                .mapToObj(number -> venue.connect("a2", "trader-" + number))
+                .toList();
+        venue.shipping = false;
+        for (int requestId = 1; requestId <= 200; requestId++) {
+            for (FakeClient client : traders) {
+                client.buy(requestId, 0, 1);
+            }
+            venue.runMillis(5);
+        }
+        venue.shipping = true;
+        venue.runMillis(500);
+
+        assertThat(traders).allSatisfy(client -> {
+            assertThat(client.reports).hasSize(200);
+            assertThat(client.getUnconfirmedFills()).isEmpty();
+            assertThat(client.getTemplateIds())
+                    .filteredOn(id -> id == ConfirmationDecoder.TEMPLATE_ID)
+                    .hasSizeLessThan(5);
+        });
     }
 }
