@@ -334,12 +334,8 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
 
 ### Open
 
-- **A session waits 10 s for a standby that hangs before its logon.** An earlier run of seed 84 delayed cancels by 4.7 s, because a connection stalled
-  while the standby's node was paused. b0ee8f4 replaces a standby whose heartbeat is unanswered for 3 s, but a link sends no heartbeat until it
-  has logged on. Against `FakeSite`, a cancel reached a node after 3.1 s if the standby had logged on. It took 10.0 s if the connection stalled
-  just after a failover and the new standby was opened to a paused node. That would violate `CANCEL_IS_LOCAL`; no audit run showed it.
-- **The delay of 4.0 s on VMs is unexplained.** It affected 229 cancels at site b, while that site was recovering from its power loss and site a was
-  cut off. They were answered within about 0.5 s of the partition's end, so a longer partition might exceed the 5 s limit.
+- A standby that hung before its logon held a cancel for 10 s against `FakeSite`, and 229 cancels were up to 4.0 s late on VMs, at a site that was
+  recovering from a power loss. [client-failover.md](client-failover.md#cancels-4-s-late-at-a-recovering-site) has the later fixes. The cause of the second is inferred.
 - **With random faults, `--lose-site` can come too late.** In seed 4 the loss followed the recovery of three restarted nodes, and so began 17 s after
   the load had ended. The run on d847ab6 was alike. An author, not the reviewer, then ran the unchanged audit with one pause as its `--faults`
   schedule and 96 accounts. Site b was erased 14 s into 45 s at 137,000 requests/s, and the run passed, with 811,800 checks of confirmed fills and 7,652 of cut-offs.

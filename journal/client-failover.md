@@ -93,6 +93,16 @@ node would serve orders too, which are still refused there, but needs a new mess
 One audit run stalled a connection while its standby's node was paused, and a cancel took 4.7 s. The session would have tried the third
 node only after 10 s. It now does after 3 s; a shorter timeout would turn a pause of the whole site into thousands of handshakes.
 
+## Cancels 4 s late at a recovering site
+
+That timeout counted only an unanswered heartbeat, so a standby that hung before its logon still cost 10 s. It now counts any silence.
+
+Another audit delayed 229 cancels by up to 4.0 s. A trader sent 47 a second, so that is again one session. The audit counts a delay only
+while the shard answers other requests, which rules out elections. The logout of sessions with overdue cancels would have hit a whole gateway. But a slow recovery raises the
+failover timeout to 2 s for ten seconds or more, and that was added to the 1.5 s above. Against `FakeSite`, one pause of 500 ms and then a stall in one
+direction delayed a cancel by 3,500 ms. The increase of the timeout is now taken off the 1.5 s, which gives 2,060 ms. That the audit's session met this
+is an inference, because its record was not kept. A stall while the standby hangs too can still take 4.7 s.
+
 ## A kill at the peak
 
 One unchecked run at 150,000 orders/s killed a node of a site that was not the hot one. The sessions and leaders had moved within

@@ -76,3 +76,10 @@ Three changes were made on the way. Refusing before validation gave 155,000 and 
 from 152 and 337 ms to under 1 ms. Posts now get twice the queue length, and a queue of 600 ms of work is shed after one
 interval; neither was measured alone. At 2,100,000 orders/s on larger nodes, the generator's own loops stalled for seconds and
 answers were up to 6 s late, so that run says little about the site.
+
+## A catch-up after a partition
+
+Beyond 32,768 unconfirmed fills per shard, only each session's newest fill is kept, and every advance of the confirmed position sent all those
+sessions a confirmation: 1,000 sessions at 250 advances a second would be five times what a loop can write. Each such fill was also followed by a useless
+confirmation. A session is now told when its newest fill is confirmed, and all together get at most 500 other confirmations per second and shard.
+Held commands are examined only when the cursor reaches a position that one of them waits for. Neither change was measured alone on a cluster.
