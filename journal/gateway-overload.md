@@ -83,3 +83,7 @@ Beyond 32,768 unconfirmed fills per shard, only each session's newest fill is ke
 sessions a confirmation: 1,000 sessions at 250 advances a second would be five times what a loop can write. Each such fill was also followed by a useless
 confirmation. A session is now told when its newest fill is confirmed, and all together get at most 500 other confirmations per second and shard.
 Held commands are examined only when the cursor reaches a position that one of them waits for. Neither change was measured alone on a cluster.
+
+Two more things fed an overload. A gateway sent away every session with an overdue cancel during a slow election, and each then repeated the thousands of
+cancels that the partition had left pending. A gateway that hears leaders on all nodes now keeps its sessions. A session repeats accepted cancels only at
+a node that logged on after the newest of them, because only that can belong to a replacement site.

@@ -61,6 +61,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private boolean closed;
     private boolean nodeReady;
     private boolean heartbeatOutstanding;
+    private long logonNanos;
     private long heartbeatSentNanos;
     private long lastSentNanos;
     private long lastReceivedNanos;
@@ -107,6 +108,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Returns how long the node has owed an answer and sent nothing. */
     long getSilenceNanos(long nowNanos) {
         return waitingSinceNanos == NOT_WAITING ? 0 : nowNanos - waitingSinceNanos;
+    }
+
+    long getLogonNanos() {
+        return logonNanos;
     }
 
     long getReceivedBytes() {
@@ -235,6 +240,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                         accepted.nodeId(),
                         accepted.siteCount(),
                         accepted.shardCount());
+                logonNanos = lastReceivedNanos;
                 clearAnswerDeadline();
                 endSilence();
                 owner.onLoggedOn(this, logon);

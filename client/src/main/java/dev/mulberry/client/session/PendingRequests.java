@@ -91,6 +91,10 @@ final class PendingRequests {
     private final List<Entry> rejectedEntries = new ArrayList<>();
     private long nextRetryNanos = Long.MAX_VALUE;
     private long nextScanNanos;
+
+    /** When the newest cancel that the site has accepted was given to this session. */
+    private long newestAcceptedCancelNanos = Long.MIN_VALUE;
+
     private boolean subscribed;
     private boolean answered;
 
@@ -222,7 +226,6 @@ final class PendingRequests {
         }
     }
 
-    /** Accepted cancels are repeated on every new connection, because it may reach a replacement of a lost site. */
     void onDisconnected() {
         for (Entry entry : entriesById.values()) {
             if (entry.inFlight) {
@@ -231,24 +234,26 @@ final class PendingRequests {
             }
             entry.inFlight = false;
         }
-        for (Map<?, Request> accepted : List.of(acceptedCancelsById, acceptedMassCancelsByScope)) {
-            accepted.values()
-                    .forEach(cancel -> entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel)));
-            accepted.clear();
-        }
+        repeatAcceptedCancels(acceptedMassCancelsByScope);
     }
 
     void onSiteChanged() {
         onDisconnected();
+        repeatAcceptedCancels(acceptedCancelsById);
         entriesById.values().forEach(entry -> entry.acceptanceReported = false);
         uncertainRequests.onSiteChanged();
         abandonRequests(request -> !request.isCancel(), "the session moved to another site");
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
-    void onConnected(FrameWriter writer, boolean subscribedToReports) {
+    void onConnected(FrameWriter writer, boolean subscribedToReports, long logonNanos) {
         // A return to the home node replaces a connection that has not failed.
         onDisconnected();
+        // A standby that was logged on while the site still accepted cancels is no replacement, and a partition leaves
+        // thousands.
+        if (logonNanos >= newestAcceptedCancelNanos) {
+            repeatAcceptedCancels(acceptedCancelsById);
+        }
         subscribed = subscribedToReports;
         heldEntries.clear();
         rejectedEntries.clear();
@@ -313,11 +318,23 @@ final class PendingRequests {
                         == LogPosition.getIncarnation(lastSurvivor.position());
     }
 
+    /** A new connection may reach the replacement of a lost site, which knows nothing of the cancels that the site accepted. */
+    private void repeatAcceptedCancels(Map<?, Request> accepted) {
+        accepted.values()
+                .forEach(cancel -> entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel)));
+        accepted.clear();
+    }
+
     private void recordCancelState(long requestId, @Nullable Entry entry, boolean terminal) {
         if (terminal && !acceptedCancelsById.isEmpty()) {
             acceptedCancelsById.remove(requestId);
         } else if (!terminal && entry != null && entry.request instanceof Cancel) {
             acceptedCancelsById.put(requestId, entry.request);
+            if (!entry.uncertain) {
+                newestAcceptedCancelNanos = Math.max(
+                        newestAcceptedCancelNanos,
+                        entry.expiryNanos - options.getRequestTimeout().toNanos());
+            }
         }
     }
 

@@ -216,7 +216,7 @@ public final class SessionCore {
             }
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
             streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
-            requests.onConnected(writer, subscribes);
+            requests.onConnected(writer, subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
         }

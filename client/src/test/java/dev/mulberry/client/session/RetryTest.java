@@ -118,6 +118,24 @@ class RetryTest extends SessionFixture {
     }
 
     @Test
+    void anAcceptedCancelIsRepeatedOnlyAtANodeThatLoggedOnAfterIt() {
+        sendRequest(new Cancel(3, BOND, 1));
+        site.getActive()
+                .sendReport(
+                        3,
+                        10,
+                        report -> report.reportType(ReportType.CANCEL_PENDING)
+                                .flags()
+                                .terminal(false));
+
+        killActiveNode();
+        assertThat(site.getActive().requestIds).isEmpty();
+
+        killActiveNode();
+        assertThat(site.getActive().requestIds).containsExactly(3L);
+    }
+
+    @Test
     void anAcceptedCancelIsRepeatedOnTheReturnToTheHomeNode() {
         int homeIndex = site.getActive().nodeIndex;
         killActiveNode();

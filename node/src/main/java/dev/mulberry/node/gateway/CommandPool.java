@@ -13,7 +13,7 @@ final class CommandPool {
     private final ArrayDeque<PendingCommand> freeCommands = new ArrayDeque<>();
     private final CommandWriter commands = new CommandWriter();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    
+
     private final MemoryLimit memory;
     private int throttledCount;
 

@@ -152,7 +152,7 @@ final class CommandQueue {
         PendingCommand command = takeInFlight(commandNumber);
         if (command != null) {
             withdrawIfOvertaken(command);
-            
+
             boolean uncertain = reason == Reason.DISK_FULL && command.retransmitted;
             context.rejectCommand(
                     command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));

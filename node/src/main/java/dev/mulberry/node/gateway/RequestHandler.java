@@ -184,7 +184,9 @@ final class RequestHandler {
     void onWithdrawRequest(Session session, Frame frame) {
         WithdrawRequestDecoder request = frame.decode(new WithdrawRequestDecoder());
         cursor.setAll(_ -> LogPosition.START);
-        Rejection rejection = selectFirst(AdmissionControl.checkCancel(context.getCommandPool(), session), RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()));
+        Rejection rejection = selectFirst(
+                AdmissionControl.checkCancel(context.getCommandPool(), session),
+                RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()));
         if (validateRequest(session, request.massCancelId(), rejection)) {
             submitWithdrawal(
                     session,
