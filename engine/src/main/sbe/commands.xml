@@ -62,6 +62,7 @@
     <field name="quantity" id="7" type="int64"/>
     <field name="minQuantity" id="8" type="int64"/>
     <field name="quotaWaitMillis" id="9" type="int32"/>
+    <field name="priceProtectionBps" id="10" type="int32" sinceVersion="4"/>
   </sbe:message>
 
   <!-- Cancels a posting or an order of any site. -->

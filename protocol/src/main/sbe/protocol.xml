@@ -252,6 +252,8 @@
     <field name="quantity" id="7" type="int64"/>
     <field name="minQuantity" id="8" type="int64" description="Smallest sum of fills; 0 for none"/>
     <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota from other sites; 0 never waits"/>
+    <field name="priceProtectionBps" id="10" type="int32" sinceVersion="3"
+           description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
   </sbe:message>
 
   <!-- Dealer or trader: cancels a posting or an order at any site. It never waits for cursor. -->

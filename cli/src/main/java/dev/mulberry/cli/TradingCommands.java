@@ -74,6 +74,13 @@ final class TradingCommands {
                 description = "The longest wait for quota from other sites. Default: ${DEFAULT-VALUE}.")
         private int quotaWaitMillis = Protocol.DEFAULT_QUOTA_WAIT_MILLIS;
 
+        @Option(
+                names = "--price-protection-bps",
+                paramLabel = "BPS",
+                description =
+                        "Wait for a better price rather than fill more than this many basis points worse. Default: ${DEFAULT-VALUE}.")
+        private int priceProtectionBps = Protocol.DEFAULT_PRICE_PROTECTION_BPS;
+
         @Override
         Request createRequest(long id, Instrument instrument) {
             return new Order(
@@ -84,7 +91,8 @@ final class TradingCommands {
                     terms.quantity,
                     terms.minQuantity,
                     timeInForce,
-                    quotaWaitMillis);
+                    quotaWaitMillis,
+                    priceProtectionBps);
         }
     }
 

@@ -23,6 +23,7 @@ import dev.mulberry.engine.command.PostCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.agrona.DirectBuffer;
@@ -92,6 +93,7 @@ public final class CommandWriter {
                 .limit();
     }
 
+    /** Writes an order with the default price protection. */
     public int writeOrder(
             int accountId,
             long requestId,
@@ -102,6 +104,30 @@ public final class CommandWriter {
             long quantity,
             long minQuantity,
             int quotaWaitMillis) {
+        return writeOrder(
+                accountId,
+                requestId,
+                instrumentId,
+                side,
+                timeInForce,
+                price,
+                quantity,
+                minQuantity,
+                quotaWaitMillis,
+                Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+    }
+
+    public int writeOrder(
+            int accountId,
+            long requestId,
+            int instrumentId,
+            Side side,
+            TimeInForce timeInForce,
+            long price,
+            long quantity,
+            long minQuantity,
+            int quotaWaitMillis,
+            int priceProtectionBps) {
         return orderEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
@@ -113,6 +139,7 @@ public final class CommandWriter {
                 .quantity(quantity)
                 .minQuantity(minQuantity)
                 .quotaWaitMillis(quotaWaitMillis)
+                .priceProtectionBps(priceProtectionBps)
                 .limit();
     }
 

@@ -31,6 +31,9 @@ public interface EngineListener {
     /** Reports the end of a post, amend, order, cancel or mass cancel command, once, whatever its outcome. */
     default void onRequestApplied() {}
 
+    /** Reports the end of an entry with {@code inputCount} commands and imported events, whose work visited {@code rowCount} rows. */
+    default void onEntryWork(int inputCount, long rowCount) {}
+
     /** Reports the end of an import command. {@link ShardEngine#getLastIndex} tells how far it got. */
     default void onImport(int origin, int sourceSite, ImportResult result) {}
 }

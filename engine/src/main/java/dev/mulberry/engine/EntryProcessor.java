@@ -41,8 +41,6 @@ import org.agrona.DirectBuffer;
  * timeouts cannot stall the loop. What remains makes the deadline immediate, and the leader proposes another entry.
  */
 final class EntryProcessor {
-    private static final int STEPS_PER_ENTRY = 192;
-    private static final int STEPS_PER_INPUT = 4;
     private static final int SHARED_ACKNOWLEDGEMENT_RULES_VERSION = 2;
     private static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
 
@@ -58,15 +56,15 @@ final class EntryProcessor {
     private final Importer importer;
     private final ControlCommands controlCommands;
     private final SiteEvents siteEvents;
+    private final EntryBudget budget;
 
     /** Valid during one entry, so not part of the state. */
-    private int stepBudget;
-
     private boolean hasUnfinishedImports;
 
     EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener) {
         this.state = state;
         this.listener = listener;
+        budget = new EntryBudget(state);
         log = new EventLog(state, listener);
         QuotaMover mover = new QuotaMover(state, log);
         Policies policies = new Policies(state, orders, mover);
@@ -94,14 +92,32 @@ final class EntryProcessor {
                 throw new IllegalArgumentException("commandLength=" + commandLength + " exceeds the "
                         + (limit - position) + " bytes left in the entry");
             }
-            stepBudget += STEPS_PER_INPUT;
+            budget.addCommand();
             applyCommand(entry, position, commandLength);
             position += commandLength;
         }
         finishImports();
-        // Scans take only what is left of the budget, so they never delay the consequences of a command.
-        while (stepBudget > 0 && lifecycle.getNextScanNanos() <= state.clock().getShardTimeNanos() && log.canAppend()) {
-            stepBudget--;
+        runBackgroundWork();
+        listener.onEntryWork(budget.getInputCount(), state.budget().getSpentRowCount());
+    }
+
+    /** Comes last, so that it never delays the consequences of a command. Each kind of work has a minimum, so none starves another. */
+    private void runBackgroundWork() {
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (state.hasRowBudget() && canRunSteps()) {
+            budget.ensureMinimum();
+            while (!budget.isExhausted() && orderProcessor.getNextDeadlineNanos() <= nowNanos) {
+                orderProcessor.runStep();
+                budget.spendSteps(1);
+            }
+            budget.ensureMinimum();
+            while (!budget.isExhausted() && orderProcessor.getNextBackgroundNanos() <= nowNanos) {
+                budget.spendSteps(orderProcessor.runBackgroundStep());
+            }
+        }
+        budget.ensureMinimum();
+        while (!budget.isExhausted() && lifecycle.getNextScanNanos() <= nowNanos && log.canAppend()) {
+            budget.spendSteps(1);
             lifecycle.runScanStep();
             runSteps();
         }
@@ -115,7 +131,8 @@ final class EntryProcessor {
         if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
             return nowNanos;
         }
-        return Math.max(nowNanos, Math.min(orderProcessor.getNextDeadlineNanos(), lifecycle.getNextScanNanos()));
+        long orderNanos = Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
+        return Math.max(nowNanos, Math.min(orderNanos, lifecycle.getNextScanNanos()));
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {
@@ -132,7 +149,7 @@ final class EntryProcessor {
         entryHeader.wrapAndApplyHeader(entry, offset, header);
         log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
         state.controls().beginEntry(header.version());
-        stepBudget = STEPS_PER_ENTRY;
+        budget.beginEntry();
     }
 
     /** A committed command is replayed at every start, so one that is unknown or truncated is skipped, not fatal. */
@@ -142,7 +159,7 @@ final class EntryProcessor {
             return;
         }
         if (templateId == ImportCommandDecoder.TEMPLATE_ID) {
-            stepBudget += importer.applyImport(entry, offset + HEADER_BYTES, offset + length);
+            budget.addImportedEvents(importer.applyImport(entry, offset + HEADER_BYTES, offset + length));
             hasUnfinishedImports = true;
             if (state.controls().getRulesVersion() < SHARED_ACKNOWLEDGEMENT_RULES_VERSION) {
                 finishImports();
@@ -179,7 +196,7 @@ final class EntryProcessor {
     private boolean applyRequest(int templateId, DirectBuffer entry, int offset, int length) {
         int bodyOffset = offset + HEADER_BYTES;
         switch (templateId) {
-            case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset);
+            case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset, header.version());
             case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset);
             case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset);
             case CancelCommandDecoder.TEMPLATE_ID -> intake.applyCancel(entry, bodyOffset);
@@ -197,7 +214,7 @@ final class EntryProcessor {
         if (!log.canAppend()) {
             return;
         }
-        for (; stepBudget > 0 && intake.hasDeferredCancel(); stepBudget--) {
+        for (; !budget.isExhausted() && intake.hasDeferredCancel(); budget.spendSteps(1)) {
             intake.runDeferredCancel();
         }
         if (siteEvents.hasDueEvent()) {
@@ -208,27 +225,38 @@ final class EntryProcessor {
 
     private void runSteps() {
         long nowNanos = state.clock().getShardTimeNanos();
-        while (stepBudget > 0) {
+        while (!budget.isExhausted()) {
             boolean urgent = lifecycle.hasUrgentWork();
-            if ((!urgent && orderProcessor.getNextDeadlineNanos() > nowNanos)
-                    || intake.hasDeferredCancel()
-                    || !log.canAppend()) {
+            boolean hasOrderStep = orderProcessor.getNextDeadlineNanos() <= nowNanos;
+            // Earlier rules park between commands.
+            boolean hasParkingStep = !state.hasRowBudget() && orderProcessor.getNextBackgroundNanos() <= nowNanos;
+            if (!(urgent || hasOrderStep || hasParkingStep) || !canRunSteps()) {
                 return;
             }
+            int stepCount = 1;
             if (urgent) {
                 lifecycle.runUrgentStep();
-                stepBudget--;
+            } else if (hasOrderStep) {
+                orderProcessor.runStep();
             } else {
-                stepBudget -= orderProcessor.runStep();
+                stepCount = orderProcessor.runBackgroundStep();
             }
+            budget.spendSteps(stepCount);
         }
     }
 
-    private static int getBlockLength(int templateId) {
+    private boolean canRunSteps() {
+        return !intake.hasDeferredCancel() && log.canAppend();
+    }
+
+    private int getBlockLength(int templateId) {
         return switch (templateId) {
             case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.BLOCK_LENGTH;
             case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.BLOCK_LENGTH;
-            case OrderCommandDecoder.TEMPLATE_ID -> OrderCommandDecoder.BLOCK_LENGTH;
+            case OrderCommandDecoder.TEMPLATE_ID ->
+                header.version() < OrderCommandDecoder.priceProtectionBpsSinceVersion()
+                        ? OrderCommandDecoder.priceProtectionBpsEncodingOffset()
+                        : OrderCommandDecoder.BLOCK_LENGTH;
             case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
             case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;

@@ -181,6 +181,11 @@ public final class ShardEngine {
         return state.contacts().getRoundTripNanos(site);
     }
 
+    /** Returns whether this site can release its reserve. */
+    public boolean isReserveUsable() {
+        return state.isReserveUsable();
+    }
+
     /** Returns whether a fence vote would be logged: {@code site} may have a reserve, and this site has not voted. */
     public boolean canVoteToFence(int site) {
         return state.reserves().canVoteToFence(site);

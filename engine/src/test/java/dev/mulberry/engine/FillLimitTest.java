@@ -4,6 +4,7 @@ import static dev.mulberry.engine.matching.Matcher.MAX_FILLS_TO_MINIMUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -46,6 +47,9 @@ class FillLimitTest {
     @Test
     void fillsAfterTheMinimumAreNotLimited() {
         sendOrder(TimeInForce.IOC, POSTING_COUNT, MAX_FILLS_TO_MINIMUM);
+        assertThat(site.sumFills(ORDER_ID)).as("filled in one entry").isEqualTo(MAX_FILLS_TO_MINIMUM);
+        site.nowNanos += 20 * ShardClock.NANOS_PER_MILLI;
+        site.runDueWork();
 
         assertThat(site.sumFills(ORDER_ID)).isEqualTo(POSTING_COUNT);
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -103,7 +105,17 @@ class SiteLossTest extends ThreeSiteFixture {
 
         replacement.stamping = true;
         replacement.offer(postingCount + 1, 30);
-        replacement.buy(postingCount + 2, timeInForce, 20);
+        replacement.commit(replacement.commands.writeOrder(
+                TRADER,
+                postingCount + 2,
+                INSTRUMENT,
+                Side.BUY,
+                timeInForce,
+                PRICE,
+                20,
+                0,
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
+                Protocol.NO_PRICE_PROTECTION_BPS));
 
         assertThat(replacement.sumFills(postingCount + 2)).isEqualTo(expectedQuantity);
     }

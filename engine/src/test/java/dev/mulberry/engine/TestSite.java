@@ -48,6 +48,10 @@ final class TestSite implements EngineListener {
     long nowNanos;
     long clockOffsetNanos;
     int rulesVersion = EntryHeaderEncoder.SCHEMA_VERSION;
+
+    /** The most rows that an entry with at most one command has visited. */
+    long maxEntryRowCount;
+
     boolean stamping = true;
     boolean verified = true;
     Consumer<LoggedEvent> localEventObserver = _ -> {};
@@ -98,6 +102,11 @@ final class TestSite implements EngineListener {
     @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
         lastImportResult = result;
+    }
+
+    @Override
+    public void onEntryWork(int inputCount, long rowCount) {
+        maxEntryRowCount = Math.max(maxEntryRowCount, inputCount <= 1 ? rowCount : 0);
     }
 
     /** Commits the command that {@link #commands} has just written, or an empty entry for length 0. */

@@ -86,6 +86,18 @@ class FixGatewayTest {
     }
 
     @Test
+    void anOrderWithABoundOfZeroWaitsForTheBestPriceOfEverySite() throws Exception {
+        dealer.sendRequest("D", "11=better|54=2|40=2|44=99.49|38=300|" + bond);
+        dealer.expectMessage("35=8|11=better|150=0");
+        venue.awaitOffer(1, bond, "99.49");
+
+        trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=300|59=4|848=PriceProtectionBps=0|" + bond);
+
+        trader.expectMessage("35=8|11=buy|150=0");
+        trader.expectMessage("35=8|11=buy|150=F|39=2|32=300|31=99.49");
+    }
+
+    @Test
     void aDealerReplacesAndThenCancelsInTwoStages() throws Exception {
         dealer.sendRequest("G", "11=reprice|41=offer|54=2|40=2|44=99.25|38=4000|" + bond);
         dealer.expectMessage("35=8|150=5|39=0|11=reprice|41=offer|44=99.25|151=4000");
@@ -152,6 +164,7 @@ class FixGatewayTest {
         "54=1|40=2|44=1|38=5|210=1,tag 210",
         "43=Y|122=20200101-00:00:00|54=1|40=2|44=100|38=5,stale",
         "54=1|40=2|44=1|38=5|847=1,tag 847",
+        "54=1|40=2|44=1|38=5|848=PriceProtectionBps=10001,PriceProtectionBps",
         "54=1|40=2|44=1|38=5|236=4.2,tag 236",
         "54=1|40=2|44=1|38=5|218=35,tag 218",
         "54=1|40=2|44=1|38=5|854=1,QtyType",

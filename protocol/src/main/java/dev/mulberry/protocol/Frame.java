@@ -34,12 +34,20 @@ public final class Frame {
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
         int blockLength = header.blockLength();
         int bodyLength = message.capacity() - MessageHeaderDecoder.ENCODED_LENGTH;
-        if (blockLength < decoder.sbeBlockLength() || blockLength > bodyLength) {
+        int minBlockLength = getMinBlockLength(decoder);
+        if (blockLength < minBlockLength || blockLength > bodyLength) {
             throw new MalformedFrameException("message " + header.templateId() + " has blockLength " + blockLength
-                    + " and " + bodyLength + " body bytes, expected at least " + decoder.sbeBlockLength());
+                    + " and " + bodyLength + " body bytes, expected at least " + minBlockLength);
         }
         decoder.wrap(message, MessageHeaderDecoder.ENCODED_LENGTH, blockLength, header.version());
         MessageBounds.checkLength(decoder);
         return decoder;
+    }
+
+    /** A sender of an older schema version omits the fields that were appended since. */
+    private int getMinBlockLength(MessageDecoderFlyweight decoder) {
+        return decoder instanceof OrderDecoder && header.version() < OrderDecoder.priceProtectionBpsSinceVersion()
+                ? OrderDecoder.priceProtectionBpsEncodingOffset()
+                : decoder.sbeBlockLength();
     }
 }

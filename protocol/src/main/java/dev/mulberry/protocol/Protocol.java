@@ -32,6 +32,12 @@ public final class Protocol {
 
     public static final int DEFAULT_QUOTA_WAIT_MILLIS = 250;
 
+    /** How many basis points worse than a price within reach an order fills, unless it sets its own bound. */
+    public static final int DEFAULT_PRICE_PROTECTION_BPS = 5;
+
+    /** The largest {@code priceProtectionBps}. Such an order never waits for a better price. */
+    public static final int NO_PRICE_PROTECTION_BPS = 10_000;
+
     private Protocol() {}
 
     /** Returns whether {@code shardMask}, which has one bit for each shard id, includes {@code shard}. */

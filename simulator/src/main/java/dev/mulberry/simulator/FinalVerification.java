@@ -33,6 +33,7 @@ final class FinalVerification {
     private static final long PROBE_PRICE = 1;
     private static final long PROBE_POSTING_QUANTITY = 300;
     private static final long PROBE_ORDER_QUANTITY = 10;
+    private static final int MAX_PROBE_ATTEMPTS = 3;
 
     private final Simulation simulation;
     private final ConvergenceChecker checker;
@@ -66,7 +67,10 @@ final class FinalVerification {
         RandomGenerator random = simulation.getCluster().getScheduler().getRandom();
         Side postingSide = random.nextBoolean() ? Side.SELL : Side.BUY;
         SimulatedClient trader = traders.get(random.nextInt(traders.size()));
-        replaceStaticPolicy(trader.getSiteName());
+        simulation.runUntilNone(() -> {
+            replaceStaticPolicy(trader.getSiteName());
+            return checker.findCrossedOrder();
+        });
         simulation.getInstruments().forEach(instrument -> trader.send(id -> createSweep(id, instrument, postingSide)));
         simulation.runUntilNone(() -> {
             replaceStaticPolicy(trader.getSiteName());
@@ -135,6 +139,28 @@ final class FinalVerification {
                         .send(id -> Order.buy(id, instrument, PROBE_PRICE, remainder)
                                 .withQuotaWait(quotaWait)))
                 .toList());
+        verifyRefusalsEnd(dealer, traders.getFirst());
+    }
+
+    /** Under the default policy, orders that never wait must get every site's quota too. */
+    private void verifyRefusalsEnd(SimulatedClient dealer, SimulatedClient trader) {
+        Instrument instrument = simulation.getInstruments().getFirst();
+        dealer.send(id -> Post.offer(id, instrument, PROBE_PRICE, PROBE_POSTING_QUANTITY));
+        simulation.runUntilNone(checker::findDifference);
+        long filledQuantity = 0;
+        for (int attempt = 0; attempt < MAX_PROBE_ATTEMPTS && filledQuantity < PROBE_POSTING_QUANTITY; attempt++) {
+            simulation.runFor(Duration.ofMillis(attempt == 0 ? 0 : Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
+            filledQuantity += simulation
+                    .awaitOutcome(trader.send(id -> Order.buy(id, instrument, PROBE_PRICE, PROBE_POSTING_QUANTITY)
+                            .withQuotaWait(Duration.ZERO)))
+                    .getFilledQuantity();
+        }
+        require(
+                filledQuantity == PROBE_POSTING_QUANTITY || !checker.hasOnlyDefaultPolicy(),
+                "refusals persist: orders without a quota wait fill %d of %d",
+                filledQuantity,
+                PROBE_POSTING_QUANTITY);
+        dealer.send(MassCancel::ofAllInstruments);
     }
 
     private void requireFilled(List<TrackedRequest<Order>> orders) {

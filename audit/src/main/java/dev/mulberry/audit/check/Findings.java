@@ -43,8 +43,8 @@ public final class Findings {
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
-        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard.history()));
         new OperatorCheck(this).checkCloses(shard.history(), tracesById);
+        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -118,9 +118,15 @@ public final class Findings {
         }
     }
 
-    private void checkSiteEvents(int site, List<HistoryEvent> history) {
+    private void checkSiteEvents(int site, ShardRecord shard) {
+        List<HistoryEvent> history = shard.history();
         SiteReplay.replayHistory(
-                history, site, List.of(new PriorityCheck(site, history, this), new MassCancelCheck(site, this)));
+                history,
+                site,
+                List.of(
+                        new PriorityCheck(site, history, this),
+                        new QuotaReachCheck(site, shard, this),
+                        new MassCancelCheck(site, this)));
     }
 
     private Tally getTally(Rule rule) {

@@ -81,6 +81,12 @@ public enum Rule {
     FILL_FOLLOWS_PRIORITY("matching"),
     /** A fill is at the price that its site had last applied to the posting. */
     FILL_IS_AT_POSTED_PRICE("matching"),
+    /** A new order that may wait fills within its bound of the best price that its site holds, the reserve included. */
+    PRICE_IS_PROTECTED("matching"),
+    /** A site does not keep refusing orders that its own reserve could fill. */
+    REFUSAL_FETCHES_QUOTA("matching"),
+    /** No order keeps resting while its site holds quota that it could fill. */
+    NO_FILLABLE_ORDER_RESTS("matching"),
 
     /** No order above an account's maximum quantity runs, nor more through one node than its rate and burst allow. */
     LIMIT_IS_ENFORCED("limits"),

@@ -329,6 +329,12 @@ class FindingsTest {
             case FIX_FILL_NAMES_COUNTERPARTY -> () -> builder.fix.replaceText("448=2", "448=1");
             case FIX_QUOTE_FILLS_WITHIN_TERMS -> () -> builder.fix.convertToQuote(3);
             case DROP_COPY_MATCHES_HISTORY -> builder.fix.copies::removeFirst;
+            case PRICE_IS_PROTECTED ->
+                () -> holdParkedOffer(1, () -> fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5)));
+            case REFUSAL_FETCHES_QUOTA ->
+                () -> holdParkedOffer(3, () -> addUnfilledOrder(TimeInForce.IOC, ReportType.EXPIRED));
+            case NO_FILLABLE_ORDER_RESTS ->
+                () -> holdParkedOffer(10, () -> addUnfilledOrder(TimeInForce.DAY, ReportType.RESTING));
             case FILL_FOLLOWS_PRIORITY -> () -> fillSecondPostingFirst(RecordBuilder.PRICE);
             case FILL_IS_AT_POSTED_PRICE ->
                 () -> {
@@ -357,6 +363,31 @@ class FindingsTest {
             case OLD_HISTORY_IS_ARCHIVED -> builder.archiveReads::clear;
             case ARCHIVING_LEAVES_NO_GAP -> () -> addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_CURSOR, 1, 3);
         };
+    }
+
+    /** Parks a better offer at site a, waits until its links count as healthy, and then runs {@code action} once a second. */
+    private void holdParkedOffer(int secondCount, Runnable action) {
+        builder.shareOfSiteA = 5;
+        builder.postedPrice--;
+        Post parked = builder.addPosting(SITE_A, 5);
+        builder.postedPrice++;
+        builder.addPark(SITE_A, parked);
+        for (int second = -7; second < secondCount; second++) {
+            builder.exchangeAcknowledgementsForOneSecond();
+            if (second >= 0) {
+                action.run();
+            }
+        }
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(3);
+        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, parked), ReportType.CANCELLED, 0);
+    }
+
+    private void addUnfilledOrder(TimeInForce timeInForce, ReportType answer) {
+        Order unfilled = Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5)
+                .withTimeInForce(timeInForce);
+        builder.sendRequest(builder.trader, SITE_A, unfilled);
+        builder.expiryReason = Reason.NO_LOCAL_QUOTA;
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, unfilled, answer, 0), "ORDER_" + answer);
     }
 
     private void fillSecondPostingFirst(long firstPrice) {

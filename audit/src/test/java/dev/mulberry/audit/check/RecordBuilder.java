@@ -60,6 +60,7 @@ final class RecordBuilder {
     long timestampOffsetNanos;
     long shareOfSiteA;
     long postedPrice = PRICE;
+    Reason expiryReason = Reason.SITE_RETIRED;
     Reason dealerReason = Reason.NONE;
     UnaryOperator<List<Row>> exportCorruption = UnaryOperator.identity();
     UnaryOperator<List<Row>> followCorruption = UnaryOperator.identity();
@@ -136,6 +137,28 @@ final class RecordBuilder {
                 history.size()));
     }
 
+    void addPark(int site, Post post) {
+        List<BookFields.Item> items =
+                List.of(new BookFields.Item(dealer.accountId(), post.requestId(), post.quantity()));
+        addSiteEvent(site, "PARK", items);
+    }
+
+    void exchangeAcknowledgementsForOneSecond() {
+        for (int round = 0; round < 20; round++) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
+            for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+                addSiteEvent(site, "IMPORTED", List.of());
+            }
+        }
+    }
+
+    private void addSiteEvent(int site, String type, List<BookFields.Item> items) {
+        BookFields fields = new BookFields(
+                BOND.id(), null, 0, 0, 0, 0, 0, 0, lastPositions[0], lastPositions[1], lastPositions[2], items);
+        history.add(new HistoryEvent(
+                allocateEventId(site), ++nowNanos, nowNanos, type, 0, 0, 0, 0, 0, 0, fields, history.size()));
+    }
+
     Order sendOrder(int site, long quantity) {
         return sendRequest(trader, site, Order.buy(++lastRequestId, BOND, PRICE, quantity));
     }
@@ -191,7 +214,7 @@ final class RecordBuilder {
         trader.observations().add(new HistoryLost(cutOff));
     }
 
-    /** Adds a RESTING report, or an expiry for SITE_RETIRED, which is not yet in the history. */
+    /** Adds a RESTING report, or an expiry for {@link #expiryReason}, which is not yet in the history. */
     Report addUnshippedOrderReport(int site, Order order, ReportType type, long filledQuantity) {
         return addUnshippedOrderReport(site, order, type, filledQuantity, 0);
     }
@@ -203,7 +226,7 @@ final class RecordBuilder {
                 allocateEventId(site),
                 ++nowNanos + timestampOffsetNanos,
                 type,
-                type == ReportType.EXPIRED ? Reason.SITE_RETIRED : Reason.NONE,
+                type == ReportType.EXPIRED ? expiryReason : Reason.NONE,
                 type != ReportType.RESTING,
                 false,
                 false,
@@ -257,11 +280,15 @@ final class RecordBuilder {
     }
 
     void addEvent(Report report) {
+        addEvent(report, report.type().name());
+    }
+
+    void addEvent(Report report, String type) {
         history.add(new HistoryEvent(
                 report.eventId(),
                 report.timestamp(),
                 nowNanos + wallOffsetNanos,
-                report.type().name(),
+                type,
                 report.accountId(),
                 report.requestId(),
                 report.counterpartyAccountId(),

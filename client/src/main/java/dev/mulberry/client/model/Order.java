@@ -7,7 +7,7 @@ import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
 import java.util.Objects;
 
-/** A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default wait for quota. */
+/** A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price protection. */
 public record Order(
         long requestId,
         Instrument instrument,
@@ -16,12 +16,35 @@ public record Order(
         long quantity,
         long minQuantity,
         TimeInForce timeInForce,
-        int quotaWaitMillis)
+        int quotaWaitMillis,
+        int priceProtectionBps)
         implements Request {
     public Order {
         Objects.requireNonNull(instrument, "instrument");
         Objects.requireNonNull(side, "side");
         Objects.requireNonNull(timeInForce, "timeInForce");
+    }
+
+    /** Creates an order with the default price protection. */
+    public Order(
+            long requestId,
+            Instrument instrument,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            TimeInForce timeInForce,
+            int quotaWaitMillis) {
+        this(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                Protocol.DEFAULT_PRICE_PROTECTION_BPS);
     }
 
     public static Order buy(long requestId, Instrument instrument, long price, long quantity) {
@@ -50,11 +73,29 @@ public record Order(
 
     /** Sets the smallest acceptable sum of fills. */
     public Order withMinQuantity(long newMinQuantity) {
-        return new Order(requestId, instrument, side, price, quantity, newMinQuantity, timeInForce, quotaWaitMillis);
+        return new Order(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                newMinQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                priceProtectionBps);
     }
 
     public Order withTimeInForce(TimeInForce newTimeInForce) {
-        return new Order(requestId, instrument, side, price, quantity, minQuantity, newTimeInForce, quotaWaitMillis);
+        return new Order(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                newTimeInForce,
+                quotaWaitMillis,
+                priceProtectionBps);
     }
 
     /** Sets how long the order may wait for quota from other sites; zero never waits. */
@@ -67,6 +108,24 @@ public record Order(
                 quantity,
                 minQuantity,
                 timeInForce,
-                Math.toIntExact(quotaWait.toMillis()));
+                Math.toIntExact(quotaWait.toMillis()),
+                priceProtectionBps);
+    }
+
+    /**
+     * Sets how many basis points worse than a price that is obtainable within the quota wait a fill may be, from 0 to {@link
+     * Protocol#NO_PRICE_PROTECTION_BPS}.
+     */
+    public Order withPriceProtectionBps(int newPriceProtectionBps) {
+        return new Order(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                newPriceProtectionBps);
     }
 }

@@ -50,7 +50,8 @@ final class RequestEncoder {
                 .price(order.price())
                 .quantity(order.quantity())
                 .minQuantity(order.minQuantity())
-                .quotaWaitMillis(order.quotaWaitMillis()));
+                .quotaWaitMillis(order.quotaWaitMillis())
+                .priceProtectionBps(order.priceProtectionBps()));
     }
 
     private void encodeAmend(Amend amend, Cursors cursors, FrameWriter writer) {

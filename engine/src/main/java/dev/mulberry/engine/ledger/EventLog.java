@@ -12,6 +12,7 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.RunningHash;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,6 +31,7 @@ public final class EventLog {
     private final Membership membership;
     private final Ledger ledger;
     private final EngineListener listener;
+    private final WorkBudget budget;
     private final int localSite;
     private final Scalar acknowledgementUrgency;
     private final Event sharedEvent = new Event();
@@ -45,6 +47,7 @@ public final class EventLog {
         membership = state.membership();
         ledger = new Ledger(state);
         this.listener = listener;
+        budget = state.budget();
         localSite = state.getLocalSite();
         acknowledgementUrgency = state.store().createScalar("eventLog.acknowledgementUrgency");
     }
@@ -92,6 +95,7 @@ public final class EventLog {
         if (clock.getWallNanos() == HybridTimestamp.UNSTAMPED || !originVerified) {
             throw new IllegalStateException("event appended in an unstamped or unverified entry: " + event);
         }
+        budget.spendRows(WorkBudget.ROWS_PER_EVENT * (1L + event.getItemCount()));
         int length = EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);
         applyAndPublish(localSite, event, RunningHash.extend(logs.getRunningHash(localSite), encoding, 0, length));
     }

@@ -27,6 +27,9 @@ public final class Postings extends RequestRows {
     /** The tree weight that is 1 if any site's weight is positive. */
     public static final int WEIGHT_OFFERED = WEIGHT_TRADABLE + 1;
 
+    /** Prices are positive, so no posting has this rank. */
+    public static final long NO_RANK = 0;
+
     public static final int FLAG_CANCELLED = 1;
 
     /** A reduction is pending: no site fills, transfers or parks. */
@@ -136,6 +139,12 @@ public final class Postings extends RequestRows {
 
     public long getRank(int posting) {
         return trees.getMajorKey(posting);
+    }
+
+    /** Returns the rank of the book's best posting that has {@code weight}, or {@link #NO_RANK}. */
+    public long findBestRank(int book, int weight) {
+        int posting = trees.findFirstWeighted(book, weight);
+        return posting == NO_ROW ? NO_RANK : getRank(posting);
     }
 
     public long getPrice(int posting) {

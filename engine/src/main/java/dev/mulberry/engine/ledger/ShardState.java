@@ -6,6 +6,7 @@ import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.WorkBudget;
 
@@ -63,6 +64,17 @@ public record ShardState(
 
     public long getMaxRoundTripNanos() {
         return contacts.getMaxRoundTripNanos(getLocalSite(), controls.getRulesVersion());
+    }
+
+    /** Returns whether the current entry's work is limited by {@link #budget}. Earlier rules count steps of any size. */
+    public boolean hasRowBudget() {
+        return controls.getRulesVersion() >= WorkBudget.FIRST_RULES_VERSION;
+    }
+
+    /** Returns whether a park or release can be chosen soon: no vote is outstanding, and a peer is available. */
+    public boolean isReserveUsable() {
+        return reserves.isLocalReserveUsable()
+                && (contacts.getAvailableSites() & Sites.getPeerSet(getLocalSite())) != Sites.EMPTY_SET;
     }
 
     public int getLocalSite() {

@@ -4,15 +4,13 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.site.Controls;
-import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.state.SumTrees;
+import dev.mulberry.engine.state.WorkBudget;
 import java.util.function.IntConsumer;
 
 /** Fills an order from this site's shares, best price first and oldest first, at each posting's price. */
@@ -26,92 +24,112 @@ public final class Matcher {
      */
     public static final int MAX_FILLS_TO_MINIMUM = 4096;
 
-    private static final int FILL_LIMIT_RULES_VERSION = 3;
-
-    private final Controls controls;
-    private final Membership membership;
-    private final int localSite;
-    private final Books books;
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
     private final Withdrawals withdrawals;
     private final EventLog log;
+    private final SearchLimit search;
     private final IntConsumer fillHandler;
 
+    /** Why the last walk ended. Valid during one call, so not part of the state. */
+    private MatchResult walkResult = MatchResult.COMPLETE;
+
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
-    public Matcher(ShardState state, EventLog log, IntConsumer fillHandler) {
-        controls = state.controls();
-        membership = state.membership();
-        localSite = state.getLocalSite();
-        books = state.books();
+    public Matcher(ShardState state, EventLog log, SearchLimit search, IntConsumer fillHandler) {
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
         withdrawals = state.withdrawals();
         this.log = log;
+        this.search = search;
         this.fillHandler = fillHandler;
     }
 
-    /** Fills as much of {@code order} as possible, or nothing if it cannot reach its required quantity. */
-    public void matchOrder(Order order) {
-        long required = order.getRequiredQuantity();
-        if (required > 1 && (!isFillable(order) || exceedsFillLimit(order))) {
-            return;
+    /** Fills as much of {@code order} up to {@code maxRank} as one step may, or nothing if it cannot reach {@code required}. */
+    public MatchResult matchOrder(Order order, long maxRank, long required) {
+        int requiredFillCount = 0;
+        if (required > 1) {
+            requiredFillCount = countFills(order, maxRank, required, MAX_FILLS_TO_MINIMUM);
+            if (requiredFillCount == 0) {
+                return search.needsLongSearch() ? MatchResult.SUSPENDED : walkResult;
+            }
         }
-        long filled = walkPostings(order, Integer.MAX_VALUE, /* execute= */ true);
-        if (filled > 0 && filled < required) {
-            throw new IllegalStateException(
-                    "order " + order.getRequestId() + " filled " + filled + ", below its minimum " + required);
-        }
+        fillOrder(order, maxRank, Math.max(requiredFillCount, WorkBudget.MAX_ROWS_PER_LOOP));
+        return walkResult == MatchResult.COMPLETE ? MatchResult.COMPLETE : MatchResult.SUSPENDED;
     }
 
-    /** Returns whether the shares hold the order's required quantity, but only in over {@link #MAX_FILLS_TO_MINIMUM} fills. */
-    public boolean exceedsFillLimit(Order order) {
-        long required = order.getRequiredQuantity();
-        return required > MAX_FILLS_TO_MINIMUM
-                && trees.getTotal(order.getBook(), Postings.WEIGHT_OFFERED) > MAX_FILLS_TO_MINIMUM
-                && controls.getRulesVersion() >= FILL_LIMIT_RULES_VERSION
-                && isFillable(order)
-                && walkPostings(order, MAX_FILLS_TO_MINIMUM, /* execute= */ false) < required;
+    /** Returns whether the shares give the order its required quantity in up to {@code maxFillCount} fills. */
+    public boolean isFillable(Order order, int maxFillCount) {
+        return countFills(order, order.getLimitRank(), order.getRequiredQuantity(), maxFillCount) > 0;
     }
 
-    private boolean isFillable(Order order) {
-        long required = order.getRequiredQuantity();
-        if (trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank()) < required) {
+    /** Fills an order that {@link #isFillable}, under the rules that have no work limit. */
+    public void fillWithoutLimit(Order order) {
+        fillOrder(order, order.getLimitRank(), Integer.MAX_VALUE);
+    }
+
+    /** Takes a posting that a mass cancel covers out of the book's sums ahead of the sweep, and returns whether it did. */
+    public boolean stopIfWithdrawn(int posting) {
+        if (!withdrawals.coversPosting(posting)) {
             return false;
         }
-        // The sum ignores the postings' minimums, and can include withdrawn postings and a lost predecessor's shares.
-        boolean isSumExact = !books.hasMinimums(order.getBook())
-                && membership.getIncarnation(localSite) == 0
-                && !withdrawals.isActive();
-        return isSumExact || walkPostings(order, Integer.MAX_VALUE, /* execute= */ false) >= required;
+        escrow.stopFilling(posting);
+        search.recordRemovedRow();
+        return true;
     }
 
-    /** Returns the quantity that the order takes in up to {@code maxFillCount} fills, and logs them if {@code execute} is set. */
-    private long walkPostings(Order order, int maxFillCount, boolean execute) {
+    /** Returns the number of fills that reach {@code required}, or 0 if up to {@code maxFillCount} do not. */
+    private int countFills(Order order, long maxRank, long required, int maxFillCount) {
+        walkResult = MatchResult.COMPLETE;
+        return trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, maxRank) < required
+                ? 0
+                : walkPostings(order, maxRank, required, maxFillCount, /* execute= */ false);
+    }
+
+    private void fillOrder(Order order, long maxRank, int maxFillCount) {
+        walkPostings(order, maxRank, order.getRemaining(), maxFillCount, /* execute= */ true);
+        if (order.getFilled() > 0 && order.getFilled() < order.getMinQuantity()) {
+            throw new IllegalStateException("order " + order.getRequestId() + " filled " + order.getFilled()
+                    + ", below its minimum " + order.getMinQuantity());
+        }
+    }
+
+    /** Returns the number of fills that reach {@code target}, or 0 if the walk ends first. Logs them if {@code execute} is set. */
+    private int walkPostings(Order order, long maxRank, long target, int maxFillCount, boolean execute) {
+        walkResult = MatchResult.COMPLETE;
+        MatchResult resultAtLimit = MatchResult.OVER_LIMIT;
         long initialRemaining = order.getRemaining();
         long remaining = initialRemaining;
         int fillCount = 0;
         int skippedCount = 0;
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_TRADABLE);
-        while (posting != NO_ROW
-                && postings.getRank(posting) <= order.getLimitRank()
-                && fillCount < maxFillCount
-                && skippedCount < MAX_SKIPPED_POSTINGS) {
+        for (int visitedCount = 0;
+                posting != NO_ROW && postings.getRank(posting) <= maxRank && skippedCount < MAX_SKIPPED_POSTINGS;
+                visitedCount++) {
+            if (fillCount == maxFillCount || !search.tryVisitRow(visitedCount)) {
+                walkResult = search.getRemovedRowCount() > 0 ? MatchResult.SUSPENDED : resultAtLimit;
+                break;
+            }
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (!escrow.isValidFillSize(posting, quantity)) {
                 skippedCount++;
-            } else if (!escrow.hasPredecessorBalances(posting) && !withdrawals.coversPosting(posting)) {
+            } else if (escrow.hasPredecessorBalances(posting)) {
+                // A scan is removing such shares, so a later walk gets further.
+                resultAtLimit = MatchResult.SUSPENDED;
+            } else if (!stopIfWithdrawn(posting)) {
                 remaining -= quantity;
                 fillCount++;
                 if (execute) {
                     logFill(order, posting, quantity);
                 }
+                if (initialRemaining - remaining >= target) {
+                    return fillCount;
+                }
             }
-            posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining) : NO_ROW;
+            posting = trees.findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining);
         }
-        return initialRemaining - remaining;
+        return 0;
     }
 
     private void logFill(Order order, int posting, long quantity) {

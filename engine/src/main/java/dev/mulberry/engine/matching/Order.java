@@ -4,6 +4,9 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 
 /**
@@ -11,6 +14,11 @@ import dev.mulberry.protocol.Side;
  * reused and {@link WaitingOrders} copies it to and from its table.
  */
 public final class Order {
+    /** The bound of a command that has none. Logged commands are replayed, so a change needs a new rules version. */
+    private static final int IMPLIED_PRICE_PROTECTION_BPS = 5;
+
+    private static final long BPS_PER_UNIT = 10_000;
+
     private int accountId;
     private long requestId;
     private int instrumentId;
@@ -21,6 +29,8 @@ public final class Order {
     private long remaining;
     private boolean day;
     private int eventFlags;
+    private int quotaWaitMillis;
+    private int priceProtectionBps;
 
     public void setIdentity(int newAccountId, long newRequestId, int newInstrumentId) {
         accountId = newAccountId;
@@ -34,6 +44,12 @@ public final class Order {
         limitRank = newLimitRank;
         minQuantity = newMinQuantity;
         day = isDay;
+    }
+
+    /** Sets how long the order waits, and for which prices. A negative {@code newPriceProtectionBps} selects the default. */
+    public void setWaitTerms(int newQuotaWaitMillis, int newPriceProtectionBps) {
+        quotaWaitMillis = newQuotaWaitMillis;
+        priceProtectionBps = newPriceProtectionBps < 0 ? IMPLIED_PRICE_PROTECTION_BPS : newPriceProtectionBps;
     }
 
     public void setProgress(long newFilled, long newRemaining, int newEventFlags) {
@@ -80,6 +96,29 @@ public final class Order {
         return remaining;
     }
 
+    public long getQuotaWaitNanos() {
+        return quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
+    }
+
+    /** Returns the highest rank that is within both the order's limit and its price protection bound of {@code referenceRank}. */
+    public long computeProtectedRank(long referenceRank) {
+        if (referenceRank >= limitRank || priceProtectionBps >= Protocol.NO_PRICE_PROTECTION_BPS) {
+            return limitRank;
+        }
+        long price = Math.abs(referenceRank);
+        long bound =
+                price / BPS_PER_UNIT * priceProtectionBps + price % BPS_PER_UNIT * priceProtectionBps / BPS_PER_UNIT;
+        return referenceRank + Math.min(bound, limitRank - referenceRank);
+    }
+
+    int getQuotaWaitMillis() {
+        return quotaWaitMillis;
+    }
+
+    int getPriceProtectionBps() {
+        return priceProtectionBps;
+    }
+
     public boolean isDay() {
         return day;
     }
@@ -99,6 +138,10 @@ public final class Order {
                 .set(EventField.FLAGS, eventFlags);
         eventFlags &= ~Event.FLAG_FIRST;
         return event;
+    }
+
+    public void logExpiry(EventLog log, Reason reason) {
+        log.append(beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, reason.value()));
     }
 
     void addFill(long quantity) {

@@ -4,7 +4,9 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.RequestRows;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
@@ -30,10 +32,15 @@ public final class WaitingOrders extends RequestRows {
     private static final int NEXT_OF_ACCOUNT = LAYOUT.addInt();
     private static final int TIMER_SET = LAYOUT.addInt();
     private static final int REQUESTS_SINCE_FILL = LAYOUT.addInt();
+    private static final int PROTECTION_END_NANOS = LAYOUT.addLong();
+    private static final int QUOTA_WAIT_MILLIS = LAYOUT.addInt();
+    private static final int PRICE_PROTECTION_BPS = LAYOUT.addInt();
+    private static final int SUSPENDED = LAYOUT.addInt();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
     private static final int BOOK_TIMER_COUNT = 2;
+    private static final int BOOK_REVIEW_CURSOR = 3;
 
     private final Treaps priorityTrees;
     private final Treaps timers;
@@ -51,7 +58,7 @@ public final class WaitingOrders extends RequestRows {
         nextTimerNanos.set(NEVER);
         accountLists =
                 new CircularLists(store, "waitingOrders.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
-        bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_TIMER_COUNT + 1);
+        bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_REVIEW_CURSOR + 1);
     }
 
     public CircularLists getAccountLists() {
@@ -75,7 +82,46 @@ public final class WaitingOrders extends RequestRows {
         order.setIdentity(getAccountId(row), getRequestId(row), getInstrumentId(row));
         order.setTerms(getBook(row), getLimitRank(row), table.get(row, MIN_QUANTITY), isResting(row));
         order.setProgress(table.get(row, FILLED), table.get(row, REMAINING), Event.FLAG_QUEUED);
+        order.setWaitTerms(table.getInt(row, QUOTA_WAIT_MILLIS), table.getInt(row, PRICE_PROTECTION_BPS));
         return order;
+    }
+
+    /** Without this, the order is loaded with a quota wait of 0, and so waits for no better price. */
+    public void saveWaitTerms(int row, Order order) {
+        table.setInt(row, QUOTA_WAIT_MILLIS, order.getQuotaWaitMillis());
+        table.setInt(row, PRICE_PROTECTION_BPS, order.getPriceProtectionBps());
+    }
+
+    /** Returns the shard time until which a resting order waits for a better price, or 0 if it does not. */
+    public long getProtectionEndNanos(int row) {
+        return table.get(row, PROTECTION_END_NANOS);
+    }
+
+    public void setProtectionEndNanos(int row, long timeNanos) {
+        table.set(row, PROTECTION_END_NANOS, timeNanos);
+    }
+
+    /** Returns whether the order's timer stands for a match that its step had no work left for. */
+    public boolean isSuspended(int row) {
+        return table.getInt(row, SUSPENDED) != 0;
+    }
+
+    public void setSuspended(int row, boolean suspended) {
+        table.setInt(row, SUSPENDED, suspended ? 1 : 0);
+    }
+
+    /** Returns the order at which the book's review continues, or {@code NO_ROW}. Removing that order advances the cursor. */
+    public int getReviewCursor(int book) {
+        return (int) bookTotals.get(book, BOOK_REVIEW_CURSOR);
+    }
+
+    public void setReviewCursor(int book, int row) {
+        bookTotals.set(book, BOOK_REVIEW_CURSOR, row);
+    }
+
+    /** Returns whether {@code row} is an order, {@code rank} is a posting's, and the order's limit allows it. */
+    public boolean reachesRank(int row, long rank) {
+        return row != NO_ROW && rank != Postings.NO_RANK && rank <= getLimitRank(row);
     }
 
     public void saveProgress(int row, Order order) {
@@ -93,6 +139,9 @@ public final class WaitingOrders extends RequestRows {
     }
 
     public void removeOrder(int row) {
+        if (getReviewCursor(getBook(row)) == row) {
+            setReviewCursor(getBook(row), findNextInBook(row));
+        }
         setRemaining(row, 0);
         setTimer(row, NEVER);
         bookTotals.add(getBook(row), BOOK_RESTING_COUNT, isResting(row) ? -1 : 0);
@@ -123,6 +172,10 @@ public final class WaitingOrders extends RequestRows {
 
     public long getExpiryNanos(int row) {
         return table.get(row, EXPIRY_NANOS);
+    }
+
+    public boolean isWithdrawn(int row, Withdrawals withdrawals) {
+        return withdrawals.coversOrder(getAccountId(row), getInstrumentId(row), getTimestamp(row));
     }
 
     public boolean isResting(int row) {

@@ -31,10 +31,10 @@ final class DeferredGrants {
     private final Table table;
     private final RowQueue queue;
 
-    DeferredGrants(StateStore store) {
-        rows = new KeyedRows(store, "deferredGrants", LAYOUT);
+    DeferredGrants(StateStore store, String name) {
+        rows = new KeyedRows(store, name, LAYOUT);
         table = rows.getTable();
-        queue = new RowQueue(store, "deferredGrants.queue", 1);
+        queue = new RowQueue(store, name + ".queue", 1);
     }
 
     void add(Grant grant, long dueNanos) {

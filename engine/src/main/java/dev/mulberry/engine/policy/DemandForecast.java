@@ -28,6 +28,8 @@ final class DemandForecast {
     /** Under earlier rules, every book counts as busy. */
     private static final int IDLE_BOOK_RULES_VERSION = 2;
 
+    private static final int FILL_AVERAGE_RULES_VERSION = 4;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int LAST_ORDER_NANOS = LAYOUT.addLong();
     private static final int ELAPSED_NANOS = LAYOUT.addInt();
@@ -35,14 +37,19 @@ final class DemandForecast {
     private static final int[] ORDER_COUNTS = {LAYOUT.addInt(), LAYOUT.addInt(), LAYOUT.addInt()};
     private static final int ORDERS_UNTIL_BUSY = LAYOUT.addInt();
 
+    /** One column for each peer. */
+    private static final int[] FILLED_QUANTITIES = {LAYOUT.addInt(), LAYOUT.addInt()};
+
     private final Table books;
     private final ShardClock clock;
     private final Controls controls;
+    private final int localSite;
 
     DemandForecast(ShardState state) {
         books = state.store().createTable("demandForecast.books", LAYOUT.getWidth());
         clock = state.clock();
         controls = state.controls();
+        localSite = state.getLocalSite();
     }
 
     void prefetchBook(int book) {
@@ -64,9 +71,20 @@ final class DemandForecast {
             int remainingCount = Math.max(0, Cells.getInt(page, offset, ORDERS_UNTIL_BUSY) - 1);
             Cells.setInt(page, offset, ORDERS_UNTIL_BUSY, gapNanos > WINDOW_NANOS ? BUSY_ORDER_COUNT : remainingCount);
         }
+        if (controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
+            for (int column : FILLED_QUANTITIES) {
+                updateAverage(page, offset, column, decay, 0);
+            }
+        }
         // Only a burst gathers so many orders. Without this, the gaps of a quiet past would hide it for a long time.
         if (getOrderCount(book) > 2 * WINDOW_ORDER_COUNT && getValue(book, ELAPSED_NANOS) > WINDOW_NANOS) {
             updateAverage(page, offset, ELAPSED_NANOS, 0, WINDOW_NANOS);
+        }
+    }
+
+    void recordFill(int book, int peer, long quantity) {
+        if (peer != localSite && controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
+            updateAverage(books.getWritablePage(book), books.getOffset(book), getFillColumn(peer), 1, (float) quantity);
         }
     }
 
@@ -86,11 +104,23 @@ final class DemandForecast {
 
     /** Returns the quantity that the orders at {@code site} are expected to ask for within {@code durationNanos}. */
     long forecastQuantity(int book, int site, long durationNanos) {
-        double elapsedNanos = Math.max(WINDOW_NANOS, getValue(book, ELAPSED_NANOS) + getNanosSinceLastOrder(book));
         // A fraction of an order is no order: it would deny a block that needs all of a quiet book.
-        double quantity =
-                Math.floor(getOrderCount(book, site) * durationNanos / elapsedNanos) * getMeanOrderQuantity(book);
+        double quantity = Math.floor(getOrderCount(book, site) * durationNanos / getElapsedNanos(book))
+                * getMeanOrderQuantity(book);
         return (long) Math.min(quantity, EngineSettings.MAX_QUANTITY);
+    }
+
+    /** Returns the quantity that {@code peer} is expected to fill within {@code durationNanos}. */
+    long forecastFills(int book, int peer, long durationNanos) {
+        return (long) (getValue(book, getFillColumn(peer)) * (durationNanos / getElapsedNanos(book)));
+    }
+
+    private int getFillColumn(int peer) {
+        return FILLED_QUANTITIES[peer < localSite ? peer : peer - 1];
+    }
+
+    private double getElapsedNanos(int book) {
+        return Math.max(WINDOW_NANOS, getValue(book, ELAPSED_NANOS) + getNanosSinceLastOrder(book));
     }
 
     private double getOrderCount(int book) {

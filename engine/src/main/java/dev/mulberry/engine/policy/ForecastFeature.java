@@ -13,7 +13,9 @@ public enum ForecastFeature {
     /** At most one transfer per book and direction per one-way delay. */
     RATE_LIMIT(1 << 4),
     /** Queue short orders and request quota from peers. */
-    GATHERING(1 << 5);
+    GATHERING(1 << 5),
+    /** After refusing an order, fetch quota for the next ones. */
+    PREFETCH(1 << 6);
 
     private final int bit;
 

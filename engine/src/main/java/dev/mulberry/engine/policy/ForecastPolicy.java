@@ -30,6 +30,7 @@ final class ForecastPolicy implements QuotaPolicy {
      */
     private record Tuning(double discountRoundTrips, double shortageFraction, double minPushOrderCount) {}
 
+    private static final int MOVABLE_PUSH_RULES_VERSION = 4;
     private static final Tuning VERSION_1_TUNING = new Tuning(2, 0.7, 4);
     private static final Tuning CURRENT_TUNING = new Tuning(2.5, 0.6, 2);
 
@@ -68,12 +69,20 @@ final class ForecastPolicy implements QuotaPolicy {
     }
 
     @Override
-    public long estimateSales(int book, int site) {
+    public boolean allowsPrefetch() {
+        return isEnabled(ForecastFeature.PREFETCH);
+    }
+
+    @Override
+    public long estimateSales(int book, int site, Discount discount) {
+        if (discount == Discount.NONE || !isEnabled(ForecastFeature.DISCOUNT) || !forecast.isBusy(book)) {
+            return 0;
+        }
         long horizonNanos =
                 (long) (getTuning().discountRoundTrips * state.contacts().getRoundTripNanos(site));
-        return isEnabled(ForecastFeature.DISCOUNT) && forecast.isBusy(book)
+        return discount == Discount.DEMAND
                 ? forecast.forecastQuantity(book, site, horizonNanos)
-                : 0;
+                : forecast.forecastFills(book, site, horizonNanos);
     }
 
     @Override
@@ -128,7 +137,8 @@ final class ForecastPolicy implements QuotaPolicy {
         long nowNanos = state.clock().getShardTimeNanos();
         if (quantity < minQuantity
                 || computeGrantNanos(book, recipient, nowNanos) > nowNanos
-                || orders.hasOrderWithTimer(book)) {
+                || orders.hasOrderWithTimer(book)
+                || (state.hasRowBudget() && state.budget().isExhausted())) {
             return;
         }
         pushQuota(book, recipient, recipientFraction, quantity);
@@ -139,11 +149,12 @@ final class ForecastPolicy implements QuotaPolicy {
         long missing = quantity;
         int posting = trees.findFirstWeighted(book, localSite);
         for (int count = 0; posting != NO_ROW && missing > 0 && count < Event.MAX_ITEM_COUNT; count++) {
+            state.budget().spendRows(1);
             long localHolding = escrow.getHolding(posting, localSite);
             long recipientHolding = escrow.getHolding(posting, recipient);
             long proposed = Math.round((localHolding + recipientHolding) * recipientFraction) - recipientHolding;
             long minQuantity = postings.getMinQuantity(posting);
-            if (proposed > 0 && recipientHolding + proposed >= minQuantity) {
+            if (proposed > 0 && recipientHolding + proposed >= minQuantity && !hasImmovableQuota(posting)) {
                 missing -= mover.moveQuota(
                         posting, recipient, localHolding - proposed < minQuantity ? localHolding : proposed);
             }
@@ -151,6 +162,14 @@ final class ForecastPolicy implements QuotaPolicy {
         }
         mover.flush();
         onGrant(book, recipient);
+    }
+
+    /** A push is sized by the whole holding, so it would take all of the share while the rest is being parked or is unusable. */
+    private boolean hasImmovableQuota(int posting) {
+        long movable = escrow.getSpendableShare(posting)
+                + (mover.isReserveUsable() ? escrow.getReleasableReserve(posting) : 0);
+        return state.controls().getRulesVersion() >= MOVABLE_PUSH_RULES_VERSION
+                && movable < escrow.getHolding(posting, localSite);
     }
 
     private double getDemandWeight(int book, int site) {

@@ -7,6 +7,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
@@ -37,7 +38,12 @@ final class QuotaGranter {
     private final QuotaRequester quotaRequester;
     private final QuotaMover mover;
     private final Policies policies;
+    private final SearchLimit search;
     private final DeferredGrants deferredGrants;
+
+    /** Requests that were due when they arrived, but found the work budget exhausted. */
+    private final DeferredGrants overdueGrants;
+
     private final DeferredGrants.Grant grant = new DeferredGrants.Grant();
     private final Table claims;
 
@@ -52,10 +58,13 @@ final class QuotaGranter {
             WaitingOrders orders,
             Policies policies,
             QuotaRequester quotaRequester,
-            QuotaMover mover) {
+            QuotaMover mover,
+            SearchLimit search) {
+        this.search = search;
         this.state = state;
         this.policies = policies;
-        deferredGrants = new DeferredGrants(state.store());
+        deferredGrants = new DeferredGrants(state.store(), "deferredGrants");
+        overdueGrants = new DeferredGrants(state.store(), "overdueGrants");
         trees = state.postings().getTrees();
         this.orders = orders;
         this.quotaRequester = quotaRequester;
@@ -82,19 +91,21 @@ final class QuotaGranter {
             recordClaim(grant.book, requester, grant.timestamp, grant.limitRank, required);
         }
         long dueNanos = computeGrantNanos();
-        if (dueNanos <= state.clock().getShardTimeNanos()) {
+        boolean isDue = dueNanos <= state.clock().getShardTimeNanos();
+        if (isDue && !(state.hasRowBudget() && state.budget().isExhausted())) {
             executeGrant();
         } else if (grant.quantity > 0) {
-            deferredGrants.add(grant, dueNanos);
+            (isDue ? overdueGrants : deferredGrants).add(grant, dueNanos);
         }
     }
 
     long getNextGrantNanos() {
-        return deferredGrants.getNextDueNanos();
+        return Math.min(deferredGrants.getNextDueNanos(), overdueGrants.getNextDueNanos());
     }
 
     void executeNextGrant() {
-        deferredGrants.removeNext(grant);
+        (overdueGrants.getNextDueNanos() < deferredGrants.getNextDueNanos() ? overdueGrants : deferredGrants)
+                .removeNext(grant);
         executeGrant();
     }
 
@@ -140,6 +151,7 @@ final class QuotaGranter {
         // Reserve that was released to the claim counts as this site's until the release is acknowledged.
         int posting = trees.findFirstWeighted(book, localSite);
         for (int count = 0; posting != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
+            state.budget().spendRows(1);
             shortfall -= state.escrow().getReserve(posting, localSite)
                     - state.escrow().getReleasableReserve(posting);
             posting = trees.findNextWeighted(posting, localSite);
@@ -160,12 +172,14 @@ final class QuotaGranter {
         long withheld = surplus == 0 ? 0 : sumOlderOrders(grant.book, grant.requester, grant.timestamp);
         // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
         if (withheld < surplus && (withheld == 0 || !state.books().hasMinimums(grant.book))) {
+            search.beginSearch(/* isLong= */ true);
             mover.moveBestQuota(
                     grant.book,
                     grant.limitRank,
                     grant.orderQuantity,
                     grant.requester,
-                    Math.min(grant.quantity, surplus - withheld));
+                    Math.min(grant.quantity, surplus - withheld),
+                    search);
             policies.getCurrent().onGrant(grant.book, grant.requester);
         }
     }
@@ -177,11 +191,19 @@ final class QuotaGranter {
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             long localTimestamp = orders.getTimestamp(row);
             boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
-            if (older && quotaRequester.isFillableVenueWide(orders.loadOrder(row, order))) {
+            state.budget().spendRows(1);
+            if (older && isFillable(row)) {
                 sum += order.getRemaining();
             }
             row = orders.findNextInBook(row);
         }
         return sum;
+    }
+
+    /** If a short search cannot tell, the order's own long search has: it is gathering only if it is fillable. */
+    private boolean isFillable(int row) {
+        search.beginSearch(/* isLong= */ false);
+        return quotaRequester.isFillableVenueWide(orders.loadOrder(row, order))
+                || (search.isReached() && orders.hasTimer(row) && !orders.isSuspended(row));
     }
 }

@@ -10,7 +10,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
-import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
@@ -40,10 +40,13 @@ public final class QuotaMover {
         localSite = state.getLocalSite();
     }
 
-    /** Returns whether a park or release can be chosen soon: no vote is outstanding, and a peer is available. */
     public boolean isReserveUsable() {
-        return state.reserves().isLocalReserveUsable()
-                && (state.contacts().getAvailableSites() & Sites.getPeerSet(localSite)) != Sites.EMPTY_SET;
+        return state.isReserveUsable();
+    }
+
+    /** Returns whether a release takes effect without a peer, as it does while a site is retired. */
+    boolean isReleaseImmediate() {
+        return state.membership().hasClosedPeer(localSite);
     }
 
     /** Gives share to another site and returns the quantity given. */
@@ -78,15 +81,17 @@ public final class QuotaMover {
      * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
      * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
      */
-    public void moveBestQuota(int book, long limitRank, long orderQuantity, int recipient, long quantity) {
+    void moveBestQuota(int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
         SumTrees trees = postings.getTrees();
         long missing = quantity;
         int skippedCount = 0;
+        int visitedCount = 0;
         int posting = trees.findFirstWeighted(book, localSite);
         while (posting != NO_ROW
                 && missing > 0
                 && postings.getRank(posting) <= limitRank
-                && skippedCount < Matcher.MAX_SKIPPED_POSTINGS) {
+                && skippedCount < Matcher.MAX_SKIPPED_POSTINGS
+                && search.tryVisitRow(visitedCount++)) {
             long moved = 0;
             if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
                 long proposed = postings.getMinQuantity(posting) > 0

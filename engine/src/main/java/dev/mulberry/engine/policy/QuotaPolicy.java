@@ -12,8 +12,13 @@ interface QuotaPolicy {
         return true;
     }
 
+    /** Returns whether an order that is refused for lack of local quota fetches some for later orders. */
+    default boolean allowsPrefetch() {
+        return false;
+    }
+
     /** Returns how much of a book a peer is expected to sell before a request reaches it. */
-    default long estimateSales(int book, int site) {
+    default long estimateSales(int book, int site, Discount discount) {
         return 0;
     }
 

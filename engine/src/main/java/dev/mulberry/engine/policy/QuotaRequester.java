@@ -12,12 +12,24 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.SearchLimit;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
+import dev.mulberry.engine.state.Table;
 import java.util.Arrays;
 
 /** The requesting side of gathering: whether an order is worth waiting for, and how much to ask of each site. */
 final class QuotaRequester {
+    /** Allows for the commits and batching at both sites, and for three attempts within the default quota wait. */
+    private static final long RETRY_MARGIN_NANOS = 12 * ShardClock.NANOS_PER_MILLI;
+
+    /** After this many retries without a fill, each further one doubles the interval, up to about 5 s. */
+    private static final int PROMPT_RETRY_COUNT = 4;
+
+    private static final int MAX_RETRY_DOUBLINGS = 6;
+
     private final ShardState state;
     private final Postings postings;
     private final SumTrees trees;
@@ -25,14 +37,25 @@ final class QuotaRequester {
     private final EventLog log;
     private final Policies policies;
     private final QuotaMover mover;
+    private final WaitingOrders orders;
+    private final SearchLimit search;
     private final int localSite;
+
+    /** By book: the shard time before which no refused order prefetches quota. */
+    private final Table nextPrefetchNanos;
 
     /** The last plan, by site. This site's entry is to be released from its own reserve. */
     private final long[] plan = new long[MAX_SITE_COUNT];
 
     private final long[] supply = new long[MAX_SITE_COUNT];
 
-    QuotaRequester(ShardState state, EventLog log, Policies policies, QuotaMover mover) {
+    QuotaRequester(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            Policies policies,
+            QuotaMover mover,
+            SearchLimit search) {
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
@@ -40,39 +63,44 @@ final class QuotaRequester {
         this.log = log;
         this.policies = policies;
         this.mover = mover;
+        this.orders = orders;
+        this.search = search;
         localSite = state.getLocalSite();
+        nextPrefetchNanos = state.store().createTable("quotaRequester.nextPrefetchNanos", 1);
     }
 
     /** Returns whether the order could trade if every site's quota were here. It discards the last plan. */
     boolean isFillableVenueWide(Order order) {
-        if (state.books().hasMinimums(order.getBook())) {
-            return planByPosting(order, Sites.ALL);
-        }
         long total = 0;
         for (int site = 0; site < state.settings().siteCount(); site++) {
             total += trees.sumThrough(order.getBook(), site, order.getLimitRank());
         }
-        return total >= order.getRequiredQuantity();
+        return total >= order.getRequiredQuantity()
+                && (!state.books().hasMinimums(order.getBook()) || planByPosting(order, Sites.ALL));
     }
 
     /**
      * Plans a request, and returns whether it should bring enough quota for the order to trade.
      *
      * @param quantityAhead what earlier orders at this site will take first
-     * @param discounted whether to leave out what the peers are expected to sell meanwhile
+     * @param awaitsBetterPrice whether the order passed over local quota, and so must ask for the better prices
      */
-    boolean planRequest(Order order, long quantityAhead, boolean discounted) {
+    boolean planRequest(Order order, long quantityAhead, Discount discount, boolean awaitsBetterPrice) {
         if (state.settings().siteCount() == 1) {
             return false;
         }
         long tradable = trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, order.getLimitRank());
-        int sites = measureSupply(order, tradable, discounted);
-        long obtainable = tradable + supply[0] + supply[1] + supply[2] - quantityAhead;
+        int sites = measureSupply(order, order.getLimitRank(), tradable, awaitsBetterPrice ? Discount.NONE : discount);
+        long obtainable = tradable + sumSupply() - (awaitsBetterPrice ? 0 : quantityAhead);
         if (sites == Sites.EMPTY_SET || obtainable < order.getRequiredQuantity()) {
             return false;
         }
         if (state.books().hasMinimums(order.getBook())) {
             return planByPosting(order, sites);
+        }
+        if (awaitsBetterPrice) {
+            planByPrice(order);
+            return true;
         }
         assignToSites(quantityAhead - tradable);
         Arrays.fill(plan, 0);
@@ -82,10 +110,84 @@ final class QuotaRequester {
         return true;
     }
 
-    /** Carries out the last plan. */
-    void sendRequest(Order order, long priorityTimestamp) {
+    /** Carries out the last plan for the waiting order in {@code row}, and returns the shard time at which to ask again. */
+    long sendRequest(int row, Order order) {
+        executePlan(order, order.getRequiredQuantity(), orders.getTimestamp(row));
+        int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
+        return state.clock().getShardTimeNanos()
+                + ((state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS) << doublingCount);
+    }
+
+    /** Fetches quota for the successors of an order that was refused, at most once per book and round trip. */
+    void prefetchQuota(Order order) {
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (!policies.getCurrent().allowsPrefetch() || nextPrefetchNanos.get(order.getBook(), 0) > nowNanos) {
+            return;
+        }
+        // A peer's fills say nothing about postings whose minimum its orders do not meet.
+        Discount discount = state.books().hasMinimums(order.getBook()) ? Discount.NONE : Discount.FILLS;
+        if (planRequest(order, 0, discount, /* awaitsBetterPrice= */ false)) {
+            nextPrefetchNanos.set(order.getBook(), 0, nowNanos + state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS);
+            enlargePlan();
+            // No order waits for this quota, so it makes no claim and yields to every order that does.
+            executePlan(order, 1, state.clock().getLastTimestamp());
+        }
+    }
+
+    /** Takes an equal part of what each asked site would have left, so that the next orders need no request. */
+    private void enlargePlan() {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            plan[site] += plan[site] > 0 ? supply[site] / MAX_SITE_COUNT : 0;
+        }
+    }
+
+    /**
+     * Plans what the order would take from one central book, less what its bound lets it replace with local quota. It finds
+     * the worst price at which the order needs anything, and asks for all that is better and for what is then missing at that price.
+     */
+    private void planByPrice(Order order) {
         int book = order.getBook();
-        mover.moveBestQuota(book, order.getLimitRank(), order.getRemaining(), localSite, plan[localSite]);
+        long low = 0;
+        long high = trees.sumThrough(book, Postings.WEIGHT_OFFERED, order.getLimitRank()) - 1;
+        while (low < high) {
+            long middle = (low + high) / 2;
+            if (measureShortfall(order, getOfferedRank(book, middle)) <= sumSupply()) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        long lastRank = getOfferedRank(book, low);
+        measureShortfall(order, lastRank - 1);
+        System.arraycopy(supply, 0, plan, 0, MAX_SITE_COUNT);
+        long missing = measureShortfall(order, lastRank);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            supply[site] -= plan[site];
+            missing -= plan[site];
+        }
+        assignToSites(missing);
+        enlargePlan();
+    }
+
+    /** Measures the supply up to {@code rank}, and returns what the order lacks after the local quota within its bound of that rank. */
+    private long measureShortfall(Order order, long rank) {
+        int book = order.getBook();
+        measureSupply(order, rank, trees.sumThrough(book, Postings.WEIGHT_TRADABLE, rank), Discount.FILLS);
+        return order.getRemaining()
+                - trees.sumThrough(book, Postings.WEIGHT_TRADABLE, order.computeProtectedRank(rank));
+    }
+
+    private long getOfferedRank(int book, long index) {
+        return postings.getRank(trees.findByPrefixSum(book, Postings.WEIGHT_OFFERED, index));
+    }
+
+    private long sumSupply() {
+        return supply[0] + supply[1] + supply[2];
+    }
+
+    private void executePlan(Order order, long required, long priorityTimestamp) {
+        int book = order.getBook();
+        mover.moveBestQuota(book, order.getLimitRank(), order.getRemaining(), localSite, plan[localSite], search);
         plan[localSite] = 0;
         if (plan[0] + plan[1] + plan[2] == 0) {
             return;
@@ -95,7 +197,7 @@ final class QuotaRequester {
                 .set(EventField.SIDE, state.books().getPostingSide(book).value())
                 .set(EventField.PRICE, order.getPrice())
                 .set(EventField.QUANTITY, order.getRemaining())
-                .set(EventField.MIN_QUANTITY, order.getRequiredQuantity())
+                .set(EventField.MIN_QUANTITY, required)
                 .set(EventField.PRIORITY_TIMESTAMP, priorityTimestamp);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             request.set(EventField.getQuantityField(site), plan[site]);
@@ -103,19 +205,17 @@ final class QuotaRequester {
         log.append(request);
     }
 
-    /** Sets {@link #supply} to what each site could add within the order's limit, and returns the sites with any. */
-    private int measureSupply(Order order, long tradable, boolean discounted) {
+    /** Sets {@link #supply} to what each site could add up to {@code maxRank}, and returns the sites with any. */
+    private int measureSupply(Order order, long maxRank, long tradable, Discount discount) {
         QuotaPolicy policy = policies.getCurrent();
         int availableSites = state.contacts().getAvailableSites();
         int supplyingSites = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long holding = Sites.contains(availableSites, site)
-                    ? trees.sumThrough(order.getBook(), site, order.getLimitRank())
-                    : 0;
+            long holding = Sites.contains(availableSites, site) ? trees.sumThrough(order.getBook(), site, maxRank) : 0;
             if (site == localSite) {
                 supply[site] = holding > tradable && mover.isReserveUsable() ? holding - tradable : 0;
             } else {
-                long sales = discounted && holding > 0 ? policy.estimateSales(order.getBook(), site) : 0;
+                long sales = holding > 0 ? policy.estimateSales(order.getBook(), site, discount) : 0;
                 supply[site] = policy.allowsGathering() ? Math.clamp(holding - sales, 0, holding) : 0;
             }
             supplyingSites |= supply[site] > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
@@ -128,11 +228,13 @@ final class QuotaRequester {
         Arrays.fill(plan, 0);
         long remaining = order.getRemaining();
         int skippedCount = 0;
+        int visitedCount = 0;
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
         while (posting != NO_ROW
                 && remaining > 0
                 && postings.getRank(posting) <= order.getLimitRank()
-                && skippedCount < Matcher.MAX_SKIPPED_POSTINGS) {
+                && skippedCount < Matcher.MAX_SKIPPED_POSTINGS
+                && search.tryVisitRow(visitedCount++)) {
             long spendable = escrow.getSpendableShare(posting);
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
                 supply[site] = Sites.contains(sites, site)

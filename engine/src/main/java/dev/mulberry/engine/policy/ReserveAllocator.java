@@ -117,6 +117,7 @@ final class ReserveAllocator {
         long unvisited = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
         long parked = 0;
         for (int count = 0; unvisited > demand && count < MAX_POSTINGS_PER_REVIEW; count++) {
+            state.budget().spendRows(1);
             int posting = trees.findByPrefixSum(book, Postings.WEIGHT_TRADABLE, unvisited - 1);
             unvisited = trees.sumBefore(posting, Postings.WEIGHT_TRADABLE);
             long kept = keptPerPosting + Math.max(0, demand - unvisited);

@@ -72,8 +72,8 @@ public final class RequestIntake {
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
-    public void applyOrder(DirectBuffer buffer, int offset) {
-        orderDecoder.wrap(buffer, offset, OrderCommandDecoder.BLOCK_LENGTH, OrderCommandDecoder.SCHEMA_VERSION);
+    public void applyOrder(DirectBuffer buffer, int offset, int schemaVersion) {
+        orderDecoder.wrap(buffer, offset, OrderCommandDecoder.BLOCK_LENGTH, schemaVersion);
         request.reset(orderDecoder.accountId(), orderDecoder.requestId(), orderDecoder.instrumentId(), 0);
         request.side = orderDecoder.side();
         request.timeInForce = orderDecoder.timeInForce();
@@ -81,6 +81,7 @@ public final class RequestIntake {
         request.quantity = orderDecoder.quantity();
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
+        order.setWaitTerms(request.timeoutMillis, orderDecoder.priceProtectionBps());
         state.requests().prefetchAccount(request.accountId);
         orderProcessor.prefetchBook(
                 state.books().findBook(request.instrumentId, request.side == Side.BUY.value() ? Side.SELL : Side.BUY));
@@ -317,7 +318,7 @@ public final class RequestIntake {
                 minQuantity,
                 request.timeInForce == TimeInForce.DAY.value());
         order.setProgress(0, request.quantity, Event.FLAG_FIRST);
-        orderProcessor.submitOrder(order, request.timeoutMillis);
+        orderProcessor.submitOrder(order);
     }
 
     private void runPost() {

@@ -8,6 +8,9 @@ package dev.mulberry.engine.state;
  * must follow from the replicated state alone: never from the shape of a tree, a hint or a query.
  */
 public final class WorkBudget {
+    /** Entries of earlier rules versions ignore the budget. */
+    public static final int FIRST_RULES_VERSION = 4;
+
     /** The fixed cost of a step: finding its job, its row and that row's neighbours. */
     public static final int ROWS_PER_STEP = 8;
 
@@ -28,6 +31,11 @@ public final class WorkBudget {
 
     public void grantRows(long rowCount) {
         grantedRowCount += rowCount;
+    }
+
+    /** Raises the budget, if necessary, so that {@code rowCount} rows are left. */
+    public void ensureRows(long rowCount) {
+        grantedRowCount = Math.max(grantedRowCount, spentRowCount + rowCount);
     }
 
     public void spendRows(long rowCount) {

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,8 @@ record FixRequest(
                         terms.quantity(),
                         terms.minQuantity(),
                         terms.timeInForce(),
-                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
+                        Objects.requireNonNullElse(terms.priceProtectionBps(), Protocol.DEFAULT_PRICE_PROTECTION_BPS));
             case AMEND -> new Amend(id, instrument, targetRequestId, terms.price(), terms.quantity());
             case CANCEL, REPLACE -> new Cancel(id, instrument, targetRequestId);
             case MASS_CANCEL -> new MassCancel(id, instrument);

@@ -5,10 +5,26 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
-/** What an order or posting asks for. {@code quantity} is the lifetime total, as OrderQty is. Stored as JSON. */
-record Terms(Instrument instrument, Side side, long price, long quantity, long minQuantity, TimeInForce timeInForce) {
+/**
+ * What an order or posting asks for. Stored as JSON.
+ *
+ * @param quantity the lifetime total, as OrderQty is
+ * @param priceProtectionBps null for the venue's default
+ */
+record Terms(
+        Instrument instrument,
+        Side side,
+        long price,
+        long quantity,
+        long minQuantity,
+        TimeInForce timeInForce,
+        @Nullable Integer priceProtectionBps) {
+    Terms(Instrument instrument, Side side, long price, long quantity, long minQuantity, TimeInForce timeInForce) {
+        this(instrument, side, price, quantity, minQuantity, timeInForce, null);
+    }
+
     Terms withPriceAndQuantity(long newPrice, long newQuantity) {
-        return new Terms(instrument, side, newPrice, newQuantity, minQuantity, timeInForce);
+        return new Terms(instrument, side, newPrice, newQuantity, minQuantity, timeInForce, priceProtectionBps);
     }
 
     /** Returns the terms for what is left after {@code filledQuantity}, which also counts toward the minimum. */
@@ -19,7 +35,8 @@ record Terms(Instrument instrument, Side side, long price, long quantity, long m
                 price,
                 quantity - filledQuantity,
                 Math.max(0, minQuantity - filledQuantity),
-                timeInForce);
+                timeInForce,
+                priceProtectionBps);
     }
 
     /** Returns whether a mass request for {@code scope}, which is null for all instruments, covers these terms. */

@@ -7,6 +7,9 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quickfix.field.CashOrderQty;
 import quickfix.field.DiscretionInst;
 import quickfix.field.DiscretionOffsetValue;
@@ -29,6 +32,7 @@ import quickfix.field.QtyType;
 import quickfix.field.Spread;
 import quickfix.field.StopPx;
 import quickfix.field.TargetStrategy;
+import quickfix.field.TargetStrategyParameters;
 import quickfix.field.Yield;
 
 /** Reads the terms of a NewOrderSingle or an OrderCancelReplaceRequest. */
@@ -54,6 +58,8 @@ final class TermsParser {
         Spread.FIELD
     };
 
+    private static final Pattern PRICE_PROTECTION = Pattern.compile("PriceProtectionBps=(\\d{1,4}|10000)");
+
     private TermsParser() {}
 
     /** @param postedMinQuantity the minimum of the posting that is replaced, which may exceed the new OrderQty; else 0 */
@@ -76,7 +82,8 @@ final class TermsParser {
                 message.parsePrice(Price.FIELD, "Price"),
                 quantity,
                 minQuantity,
-                parseTimeInForce(message));
+                parseTimeInForce(message),
+                parsePriceProtectionBps(message));
     }
 
     static void requireSupportedPriceType(InboundFields fields) throws RequestRefusal {
@@ -89,6 +96,19 @@ final class TermsParser {
             case "2" -> Side.SELL;
             default -> throw new RequestRefusal(Reason.INVALID_ARGUMENT, "Side must be 1 (buy) or 2 (sell)");
         };
+    }
+
+    private static @Nullable Integer parsePriceProtectionBps(InboundMessage message) throws RequestRefusal {
+        if (!message.hasField(TargetStrategyParameters.FIELD)) {
+            return null;
+        }
+        Matcher matcher = PRICE_PROTECTION.matcher(message.getText(TargetStrategyParameters.FIELD));
+        if (!matcher.matches()) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "TargetStrategyParameters must be PriceProtectionBps=N, with N from 0 to 10000");
+        }
+        return Integer.valueOf(matcher.group(1));
     }
 
     private static TimeInForce parseTimeInForce(InboundMessage message) throws RequestRefusal {

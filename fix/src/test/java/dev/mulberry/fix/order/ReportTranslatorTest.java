@@ -151,6 +151,7 @@ class ReportTranslatorTest {
     }
 
     private static Terms createTerms(int instrumentId) {
-        return new Terms(new Instrument(instrumentId, "BOND" + instrumentId, 0), Side.SELL, 1, 10, 0, TimeInForce.DAY);
+        return new Terms(
+                new Instrument(instrumentId, "BOND" + instrumentId, 0), Side.SELL, 1, 10, 0, TimeInForce.DAY, null);
     }
 }

@@ -125,7 +125,8 @@ final class RequestHandler {
                     order.price(),
                     order.quantity(),
                     order.minQuantity(),
-                    order.quotaWaitMillis());
+                    order.quotaWaitMillis(),
+                    RequestValidator.getPriceProtectionBps(order));
             routeCommand(shardId, createCommand(session, order.requestId(), order.instrumentId(), length, false));
         }
     }

@@ -63,7 +63,23 @@ final class RequestValidator {
                 selectFirst(rejection, order.timeInForceRaw() > TimeInForce.DAY.value() ? INVALID_TIME_IN_FORCE : null);
         rejection = selectFirst(rejection, checkPrice(order.price()));
         rejection = selectFirst(rejection, checkQuantities(account, order.quantity(), order.minQuantity()));
-        return selectFirst(rejection, checkMillis("quotaWaitMillis", order.quotaWaitMillis(), MAX_QUOTA_WAIT_MILLIS));
+        rejection =
+                selectFirst(rejection, checkMillis("quotaWaitMillis", order.quotaWaitMillis(), MAX_QUOTA_WAIT_MILLIS));
+        return selectFirst(
+                rejection,
+                checkRange(
+                        Reason.INVALID_ARGUMENT,
+                        "priceProtectionBps",
+                        getPriceProtectionBps(order),
+                        0,
+                        Protocol.NO_PRICE_PROTECTION_BPS));
+    }
+
+    /** Returns the order's bound, or the default if its schema version has no such field. */
+    static int getPriceProtectionBps(OrderDecoder order) {
+        return order.actingVersion() < OrderDecoder.priceProtectionBpsSinceVersion()
+                ? Protocol.DEFAULT_PRICE_PROTECTION_BPS
+                : order.priceProtectionBps();
     }
 
     /** The largest id is reserved for cancel-on-disconnect. */

@@ -201,6 +201,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void onEntryWork(int inputCount, long rowCount) {
+        for (ShardService service : services) {
+            service.onEntryWork(inputCount, rowCount);
+        }
+    }
+
+    @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
         for (ShardService service : services) {
             service.onImport(origin, sourceSite, result);

@@ -24,6 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Checkers {
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
+    private final MatchingChecker matchingChecker = new MatchingChecker();
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
@@ -66,6 +67,10 @@ public final class Checkers {
         return settings.hasRetention();
     }
 
+    MatchingChecker getMatchingChecker() {
+        return matchingChecker;
+    }
+
     EscrowChecker getEscrowChecker() {
         return escrowChecker;
     }
@@ -76,6 +81,7 @@ public final class Checkers {
 
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
+        matchingChecker.recordRequest(tracked);
     }
 
     private final class ReplicaObserver implements ShardService {
@@ -98,6 +104,11 @@ public final class Checkers {
             }
             withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
+        }
+
+        @Override
+        public void onEntryWork(int inputCount, long rowCount) {
+            MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }
 
         @Override
@@ -125,6 +136,7 @@ public final class Checkers {
         private void checkCommit(int site, CommittedEvent committed) {
             recorder.recordOccurrence("event." + committed.event().getType(), committed);
             logs.addEvent(site, committed);
+            matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             escrowChecker.checkCommit(committed);

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.command.PolicyKind;
@@ -106,6 +107,19 @@ public final class ConvergenceChecker {
     public boolean hasPolicy(PolicyKind policy) {
         return getReplicas().stream()
                 .anyMatch(replica -> replica.getEngine().getPolicySettings().policy() == policy);
+    }
+
+    public boolean hasOnlyDefaultPolicy() {
+        return getReplicas().stream()
+                .allMatch(replica -> replica.getEngine().getPolicySettings().equals(PolicySettings.DEFAULT));
+    }
+
+    /** Describes a resting order that a live posting could fill, if there is one. */
+    public Optional<String> findCrossedOrder() {
+        return getReplicas().stream()
+                .filter(replica -> replica.getEngine().getWaitingOrderCount() > 0)
+                .flatMap(replica -> checkers.getMatchingChecker().findCrossedOrder(replica.getEngine()).stream())
+                .findFirst();
     }
 
     /** Describes a posting on {@code side} that is still live, if there is one. */

@@ -9,6 +9,7 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
+import dev.mulberry.simulator.workload.DeepBookWorkload;
 import dev.mulberry.simulator.workload.RandomWorkload;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.simulator.workload.SimulatedSubscriber;
@@ -34,6 +35,7 @@ public record SeedRun(
 
     private static final int MAX_NODES_PER_SITE = 16;
     private static final List<Long> SECOND_PROCESS_IDS = List.of(1_000_000L, 1L << 48, Long.MAX_VALUE - 1_000_000);
+    private static final int SEEDS_PER_DEEP_BOOK = 20;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
@@ -45,7 +47,7 @@ public record SeedRun(
                 "topology." + settings.getSiteCount() + "_sites_" + settings.replicaCount() + "_replicas", settings);
         try {
             ClockFaults.assignLegalOffsets(simulation.getCluster());
-            runRounds(simulation.startCluster());
+            runRounds(simulation.startCluster(), /* hasDeepBook= */ seed % SEEDS_PER_DEEP_BOOK == 0);
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
             simulation.getCluster().traceStatuses();
@@ -96,7 +98,7 @@ public record SeedRun(
                         .forEach(instrument -> simulation.awaitResult(client.readBook(instrument))));
     }
 
-    private static void runRounds(Simulation simulation) {
+    private static void runRounds(Simulation simulation, boolean hasDeepBook) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
             simulation.connectTrader(siteName);
@@ -104,6 +106,9 @@ public record SeedRun(
         }
         Scheduler scheduler = simulation.getCluster().getScheduler();
         connectSecondProcesses(simulation, new RandomChoices(simulation));
+        if (hasDeepBook) {
+            DeepBookWorkload.sendRequests(simulation, simulation.connectDealer("a"), simulation.connectTrader("a"));
+        }
         LotSizeChecker lotSizeChecker = chooseLotSize(simulation, new RandomChoices(simulation));
         RandomWorkload workload = new RandomWorkload(
                 scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);

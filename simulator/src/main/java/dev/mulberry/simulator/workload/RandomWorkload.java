@@ -154,7 +154,9 @@ public final class RandomWorkload {
                 quantity,
                 drawMinimum(quantity),
                 timeInForce,
-                quotaWaitMillis);
+                quotaWaitMillis,
+                // The price levels are closer than one basis point, so only a bound of 0 restricts an order.
+                quantity / lotSize % 2 == 0 ? 0 : Protocol.DEFAULT_PRICE_PROTECTION_BPS);
     }
 
     private long drawPostingQuantity() {

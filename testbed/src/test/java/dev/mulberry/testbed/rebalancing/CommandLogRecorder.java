@@ -67,7 +67,11 @@ final class CommandLogRecorder {
                     entry.getBuffer().getBytes(0, bytes);
                     entries.add(new LoggedEntry((int) timeMillis, shard, bytes));
                 })
-                .run(central.requestsByShard.get(shard), PolicySettings.DEFAULT, central.durationMillis);
+                .run(
+                        central.requestsByShard.get(shard),
+                        PolicySettings.DEFAULT,
+                        Protocol.DEFAULT_PRICE_PROTECTION_BPS,
+                        central.durationMillis);
         return entries;
     }
 }

@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.policy.ForecastFeature;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;
 import dev.mulberry.testbed.workload.WorkloadKind;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * Compares quota policies on the production engines in virtual time. Arguments: {@code
- * default|policies|features|parking WORKLOAD ORDERS_PER_SECOND SECONDS SEED}. See docs/rebalancing.md.
+ * default|policies|features|parking|protection WORKLOAD ORDERS_PER_SECOND SECONDS SEED}. See docs/rebalancing.md.
  */
 final class RebalancingBenchmark {
     private RebalancingBenchmark() {}
@@ -25,7 +26,7 @@ final class RebalancingBenchmark {
     public static void main(String[] arguments) {
         if (arguments.length != 5) {
             throw new IllegalArgumentException(
-                    "expected: default|policies|features|parking WORKLOAD ORDERS_PER_SECOND SECONDS SEED");
+                    "expected: default|policies|features|parking|protection WORKLOAD ORDERS_PER_SECOND SECONDS SEED");
         }
         Workload workload = new Workload(
                 WorkloadKind.valueOf(arguments[1].toUpperCase(Locale.ROOT)),
@@ -39,6 +40,12 @@ final class RebalancingBenchmark {
         System.out.println(ReplayTotals.HEADER + "  " + workload.formatTitle());
         variants.forEach((name, policy) ->
                 System.out.println(ReplayTotals.replayWorkload(central, policy).formatRow() + "  " + name));
+        if (arguments[0].equals("protection")) {
+            IntStream.of(0, 1, 2, 3, 5, Protocol.NO_PRICE_PROTECTION_BPS)
+                    .forEach(bps -> System.out.println(
+                            ReplayTotals.replayWorkload(central, PolicySettings.DEFAULT, bps)
+                                            .formatRow() + "  " + bps + " bps"));
+        }
     }
 
     private static Map<String, PolicySettings> listVariants(String comparison) {
@@ -46,6 +53,7 @@ final class RebalancingBenchmark {
         int idleMillis = PolicySettings.DEFAULT.parkIdleMillis();
         switch (comparison) {
             case "default" -> variants.put("default", PolicySettings.DEFAULT);
+            case "protection" -> {}
             case "policies" -> {
                 for (PolicyKind kind :
                         List.of(PolicyKind.STATIC, PolicyKind.NAIVE, PolicyKind.BATCHED, PolicyKind.FORECAST)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;
 import dev.mulberry.testbed.workload.WorkloadKind;
@@ -45,7 +46,7 @@ class ReleasedWorkloadsTest {
                 .mapToLong(requests -> {
                     ShardReplay replay = new ShardReplay(new ReplayTotals(central), (_, _) -> {});
                     replay.setRulesVersion(3);
-                    replay.run(requests, POLICY, central.durationMillis);
+                    replay.run(requests, POLICY, Protocol.DEFAULT_PRICE_PROTECTION_BPS, central.durationMillis);
                     return replay.computeDigest();
                 })
                 .sum());

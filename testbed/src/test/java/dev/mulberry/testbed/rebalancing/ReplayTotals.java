@@ -7,6 +7,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Protocol;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
@@ -39,10 +40,14 @@ final class ReplayTotals {
     }
 
     static ReplayTotals replayWorkload(CentralOutcome central, PolicySettings policy) {
+        return replayWorkload(central, policy, Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+    }
+
+    static ReplayTotals replayWorkload(CentralOutcome central, PolicySettings policy, int priceProtectionBps) {
         ReplayTotals totals = new ReplayTotals(central);
         central.requestsByShard.parallelStream()
-                .forEach(requests ->
-                        new ShardReplay(totals, (_, _) -> {}).run(requests, policy, central.durationMillis));
+                .forEach(requests -> new ShardReplay(totals, (_, _) -> {})
+                        .run(requests, policy, priceProtectionBps, central.durationMillis));
         return totals;
     }
 

@@ -68,13 +68,14 @@ final class ShardReplay {
                 .sum();
     }
 
-    void run(List<Request> requests, PolicySettings policy, long durationMillis) {
+    void run(List<Request> requests, PolicySettings policy, int priceProtectionBps, long durationMillis) {
         sites.forEach(site -> site.appendCommand(commands.writePolicy(
                 0, policy.policy(), policy.disabledFeatures(), policy.parkPercent(), policy.parkIdleMillis())));
         int next = 0;
         for (; nowMillis < durationMillis + 2 * Protocol.DEFAULT_QUOTA_WAIT_MILLIS; nowMillis++) {
             for (; next < requests.size() && isDue(requests.get(next)); next++) {
-                sites.get(requests.get(next).site()).appendCommand(writeCommand(requests.get(next)));
+                sites.get(requests.get(next).site())
+                        .appendCommand(writeCommand(requests.get(next), priceProtectionBps));
             }
             sites.forEach(Site::runMillisecond);
             if (nowMillis == durationMillis) {
@@ -87,7 +88,7 @@ final class ShardReplay {
         return request.timeNanos() < Math.max(0, nowMillis * MILLISECOND);
     }
 
-    private int writeCommand(Request request) {
+    private int writeCommand(Request request, int priceProtectionBps) {
         Terms terms = request.terms();
         return switch (terms.action()) {
             case POST ->
@@ -118,7 +119,8 @@ final class ShardReplay {
                         terms.price(),
                         terms.quantity(),
                         terms.minQuantity(),
-                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
+                        priceProtectionBps);
             case CANCEL ->
                 commands.writeCancel(request.account(), request.requestId(), request.instrument(), terms.targetId());
         };

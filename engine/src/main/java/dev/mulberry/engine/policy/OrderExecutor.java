@@ -1,0 +1,318 @@
+package dev.mulberry.engine.policy;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.MatchResult;
+import dev.mulberry.engine.matching.Matcher;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.SearchLimit;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.WorkBudget;
+import dev.mulberry.protocol.Reason;
+
+/**
+ * Runs an order when it is new, when its book changes and when its timer fires. Each attempt matches, plans a request for what is
+ * missing, and leaves the order ended or waiting.
+ *
+ * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if quota is still
+ * obtainable, because a granter that withheld it does not say so. A resting order keeps a timer for as long as any site has quota
+ * that it could fill. An attempt that needs more work than it may do is <em>suspended</em>, and continues at its timer.
+ */
+final class OrderExecutor {
+    /** Resting orders poll on a common grid, so that they share entries. */
+    static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+
+    /** An IOC or FOK order that would be suspended for longer expires as OVERLOADED. */
+    private static final long MAX_SUSPENSION_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
+
+    /** What an attempt leaves to do. */
+    private enum Outcome {
+        FILLED,
+        /** The order's timer stays as it is. */
+        KEEP_WAITING,
+        SUSPENDED,
+        REQUEST_PLANNED,
+        /** Quota exists, but a request would not bring it. */
+        UNOBTAINABLE,
+        SOLD_OUT,
+        OVER_LIMIT
+    }
+
+    private final ShardState state;
+    private final Postings postings;
+    private final ShardClock clock;
+    private final WorkBudget budget;
+    private final EventLog log;
+    private final WaitingOrders orders;
+    private final Matcher matcher;
+    private final QuotaRequester requester;
+    private final QuotaMover mover;
+    private final SearchLimit search;
+    private final PriceProtection protection;
+    private final AccountPacer pacer;
+    private final Order waitingOrder = new Order();
+
+    /** Whether price protection kept the last match from local quota. Valid during one attempt, so not part of the state. */
+    private boolean awaitsBetterPrice;
+
+    OrderExecutor(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            Matcher matcher,
+            QuotaRequester requester,
+            QuotaMover mover,
+            SearchLimit search,
+            PriceProtection protection) {
+        this.state = state;
+        postings = state.postings();
+        clock = state.clock();
+        budget = state.budget();
+        this.log = log;
+        this.orders = orders;
+        this.matcher = matcher;
+        this.requester = requester;
+        this.mover = mover;
+        this.search = search;
+        this.protection = protection;
+        pacer = new AccountPacer(state);
+    }
+
+    void submitOrder(Order order) {
+        Outcome outcome = runAttempt(order, NO_ROW, orders.getQueuedQuantity(order.getBook()), Discount.DEMAND);
+        if (!endOrderIfDone(order, outcome, /* mayWait= */ order.getQuotaWaitNanos() > 0)) {
+            log.append(order.beginEvent(log, order.isDay() ? EventType.ORDER_RESTING : EventType.ORDER_QUEUED));
+            long expiryNanos =
+                    order.isDay() ? WaitingOrders.NEVER : clock.getShardTimeNanos() + order.getQuotaWaitNanos();
+            int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
+            orders.saveWaitTerms(row, order);
+            scheduleNextAttempt(row, order, outcome);
+        }
+    }
+
+    /**
+     * Runs a waiting order after its book has changed, and returns whether it filled anything.
+     *
+     * @param quantityAhead what the orders before it have requested
+     */
+    boolean reviewOrder(int row, long quantityAhead) {
+        if (orders.isSuspended(row) || isBlocked(row)) {
+            return false;
+        }
+        long remainingBefore = orders.getRemaining(row);
+        continueOrder(row, quantityAhead, Discount.DEMAND);
+        return waitingOrder.getRemaining() < remainingBefore;
+    }
+
+    void fireTimer(int row) {
+        orders.setTimer(row, WaitingOrders.NEVER);
+        if (!isBlocked(row)) {
+            continueOrder(row, 0, orders.isResting(row) ? Discount.NONE : Discount.DEMAND);
+        } else if (orders.isResting(row) || !state.controls().isHalted(orders.getInstrumentId(row))) {
+            // It needs no timer: the end of a halt has its book reviewed, and a sweep removes a withdrawn order.
+            orders.setSuspended(row, false);
+            orders.setProtectionEndNanos(row, 0);
+        } else {
+            orders.loadOrder(row, waitingOrder);
+            orders.removeOrder(row);
+            waitingOrder.logExpiry(log, Reason.HALTED);
+        }
+    }
+
+    private boolean isBlocked(int row) {
+        return state.controls().isHalted(orders.getInstrumentId(row)) || orders.isWithdrawn(row, state.withdrawals());
+    }
+
+    private void continueOrder(int row, long quantityAhead, Discount discount) {
+        Order order = orders.loadOrder(row, waitingOrder);
+        Outcome outcome = runAttempt(order, row, quantityAhead, discount);
+        if (endOrderIfDone(order, outcome, /* mayWait= */ clock.getShardTimeNanos() < orders.getExpiryNanos(row))) {
+            orders.removeOrder(row);
+            if (outcome != Outcome.FILLED && orders.hasRestingOrders(order.getBook())) {
+                state.books().markReplenished(order.getBook());
+            }
+        } else {
+            orders.saveProgress(row, order);
+            scheduleNextAttempt(row, order, outcome);
+        }
+    }
+
+    /** Matches and plans within the work that the entry and the account have left. {@code row} is NO_ROW for a new order. */
+    private Outcome runAttempt(Order order, int row, long quantityAhead, Discount discount) {
+        boolean chargedInAdvance = row != NO_ROW && orders.isSuspended(row);
+        search.beginSearch(chargedInAdvance || !(budget.isExhausted() || pacer.isThrottled(order.getAccountId())));
+        long spentBefore = budget.getSpentRowCount();
+        Outcome outcome = matchAndPlan(order, row, quantityAhead, discount);
+        long rowCount = budget.getSpentRowCount() - spentBefore - search.getRemovedRowCount();
+        if (chargedInAdvance || rowCount > SearchLimit.SHORT_WALK_ROWS) {
+            pacer.chargeRows(order.getAccountId(), rowCount - (chargedInAdvance ? SearchLimit.LONG_WALK_ROWS : 0));
+        }
+        return outcome;
+    }
+
+    private Outcome matchAndPlan(Order order, int row, long quantityAhead, Discount discount) {
+        MatchResult result = matchOrder(order, row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row));
+        if (order.getRemaining() > 0 && result == MatchResult.COMPLETE) {
+            if (row != NO_ROW && hasCurrentTimer(row)) {
+                return Outcome.KEEP_WAITING;
+            }
+            boolean planned = requester.planRequest(order, quantityAhead, discount, awaitsBetterPrice);
+            if (search.needsLongSearch()) {
+                return Outcome.SUSPENDED;
+            }
+            if (planned) {
+                return Outcome.REQUEST_PLANNED;
+            }
+            if (awaitsBetterPrice) {
+                result = matchOrder(order, /* isProtected= */ false);
+            }
+        }
+        if (order.getRemaining() == 0) {
+            return Outcome.FILLED;
+        }
+        return switch (result) {
+            case COMPLETE -> classifyShortage(order);
+            case SUSPENDED -> Outcome.SUSPENDED;
+            case OVER_LIMIT -> Outcome.OVER_LIMIT;
+        };
+    }
+
+    /** A resting order's timer can be seconds away, so it does not stand for a request for the better price. */
+    private boolean hasCurrentTimer(int row) {
+        return orders.hasTimer(row) && !(awaitsBetterPrice && getWaitEndNanos(row) == WaitingOrders.NEVER);
+    }
+
+    private Outcome classifyShortage(Order order) {
+        if (requester.isFillableVenueWide(order)) {
+            return Outcome.UNOBTAINABLE;
+        }
+        if (search.needsLongSearch()) {
+            return Outcome.SUSPENDED;
+        }
+        return search.isReached() ? Outcome.OVER_LIMIT : Outcome.SOLD_OUT;
+    }
+
+    private MatchResult matchOrder(Order order, boolean isProtected) {
+        MatchResult result = matchShares(order, isProtected);
+        if (order.getRemaining() == 0
+                || result != MatchResult.COMPLETE
+                || !mover.isReleaseImmediate()
+                || !requester.planRequest(order, 0, Discount.NONE, /* awaitsBetterPrice= */ false)) {
+            return result;
+        }
+        mover.moveBestQuota(
+                order.getBook(),
+                order.getLimitRank(),
+                order.getRemaining(),
+                state.getLocalSite(),
+                order.getRemaining(),
+                search);
+        return matchShares(order, isProtected);
+    }
+
+    private MatchResult matchShares(Order order, boolean isProtected) {
+        awaitsBetterPrice = false;
+        int reference = isProtected ? protection.findReferencePosting(order) : NO_ROW;
+        if (search.needsLongSearch()) {
+            return MatchResult.SUSPENDED;
+        }
+        long maxRank =
+                reference == NO_ROW ? order.getLimitRank() : order.computeProtectedRank(postings.getRank(reference));
+        // A partial fill could leave the order below the reference posting's minimum.
+        boolean allOrNone = reference != NO_ROW && postings.getMinQuantity(reference) > 0;
+        MatchResult result =
+                matcher.matchOrder(order, maxRank, allOrNone ? order.getRemaining() : order.getRequiredQuantity());
+        mover.flush();
+        awaitsBetterPrice = reference != NO_ROW
+                && order.getRemaining() > 0
+                && sumTradable(order, order.getLimitRank()) > (allOrNone ? 0 : sumTradable(order, maxRank));
+        return allOrNone && result == MatchResult.OVER_LIMIT ? MatchResult.COMPLETE : result;
+    }
+
+    private long sumTradable(Order order, long maxRank) {
+        return postings.getTrees().sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, maxRank);
+    }
+
+    /** Returns whether the order has ended, and logs its expiry if it has a remainder. */
+    private boolean endOrderIfDone(Order order, Outcome outcome, boolean mayWait) {
+        if (outcome == Outcome.FILLED) {
+            return true;
+        }
+        Reason reason = findExpiryReason(order, outcome, mayWait);
+        if (reason != Reason.NONE) {
+            order.logExpiry(log, reason);
+        }
+        if (reason == Reason.NO_LOCAL_QUOTA) {
+            requester.prefetchQuota(order);
+        }
+        return reason != Reason.NONE;
+    }
+
+    private Reason findExpiryReason(Order order, Outcome outcome, boolean mayWait) {
+        if (order.isDay()) {
+            // Where postings have minimums, the order may be unfillable in any number of fills, and so it rests.
+            return outcome == Outcome.OVER_LIMIT && !state.books().hasMinimums(order.getBook())
+                    ? Reason.QUANTITY_LIMIT
+                    : Reason.NONE;
+        }
+        return switch (outcome) {
+            case FILLED, KEEP_WAITING -> Reason.NONE;
+            case SUSPENDED ->
+                pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
+            case REQUEST_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
+            case UNOBTAINABLE -> Reason.NO_LOCAL_QUOTA;
+            case SOLD_OUT -> Reason.SOLD_OUT;
+            case OVER_LIMIT -> Reason.QUANTITY_LIMIT;
+        };
+    }
+
+    private void scheduleNextAttempt(int row, Order order, Outcome outcome) {
+        if (outcome == Outcome.SUSPENDED) {
+            suspendOrder(row);
+            return;
+        }
+        orders.setSuspended(row, false);
+        if (!awaitsBetterPrice) {
+            orders.setProtectionEndNanos(row, 0);
+        } else if (getWaitEndNanos(row) == WaitingOrders.NEVER) {
+            orders.setProtectionEndNanos(row, clock.getShardTimeNanos() + order.getQuotaWaitNanos());
+        }
+        if (outcome == Outcome.REQUEST_PLANNED) {
+            setTimer(row, requester.sendRequest(row, order));
+            if (search.needsLongSearch()) {
+                suspendOrder(row);
+            }
+        } else if (outcome == Outcome.UNOBTAINABLE) {
+            // Whatever keeps a resting order from quota that exists can end without any change to its book.
+            setTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));
+        }
+    }
+
+    private void suspendOrder(int row) {
+        int accountId = orders.getAccountId(row);
+        orders.setSuspended(row, true);
+        orders.setTimer(row, clock.getShardTimeNanos() + pacer.getDelayNanos(accountId));
+        pacer.chargeRows(accountId, SearchLimit.LONG_WALK_ROWS);
+    }
+
+    /** One posting can start the timers of any number of resting orders, so these are paced too. */
+    private void setTimer(int row, long timeNanos) {
+        long delayNanos = 0;
+        if (orders.isResting(row)) {
+            delayNanos = pacer.getDelayNanos(orders.getAccountId(row));
+            pacer.chargeRows(orders.getAccountId(row), WorkBudget.ROWS_PER_STEP);
+        }
+        orders.setTimer(row, Math.min(timeNanos, getWaitEndNanos(row)) + delayNanos);
+    }
+
+    /** Returns the end of the order's quota wait. A resting order has one only while it awaits a better price. */
+    private long getWaitEndNanos(int row) {
+        long protectionEndNanos = orders.getProtectionEndNanos(row);
+        return protectionEndNanos != 0 ? protectionEndNanos : orders.getExpiryNanos(row);
+    }
+}
