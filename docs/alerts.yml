@@ -1,13 +1,18 @@
 # Prometheus alert rules. They expect the job name and the site label shown in monitoring.md.
+# A critical alert means that a site has lost, or is about to lose, the ability to trade. Each fires once per site.
+# Test them with: promtool test rules alerts-test.yml
 groups:
   - name: mulberry
     rules:
+      # The nodes are down, or some group has no leader.
       - alert: MulberryShardWithoutLeader
-        expr: max by (site, group) (mulberry_replica_leader) == 0
+        expr: >-
+          count by (site) (up{job="mulberry"}) unless on (site)
+          (sum by (site) (max by (site, group) (mulberry_replica_leader)) == max by (site) (mulberry_groups))
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.group }} takes no requests at site {{ $labels.site }}. Run mulberry status."
+          summary: "Shards of site {{ $labels.site }} take no requests. Run mulberry status."
       - alert: MulberryShardAwaitsOtherSites
         expr: max by (site) (mulberry_replica_awaiting_rollback_check) == 1
         for: 30s
@@ -15,22 +20,55 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} restarted and takes only cancels until the other sites answer."
       - alert: MulberryClockRejected
-        expr: mulberry_clock_may_stamp == 0
+        expr: count by (site) (mulberry_clock_may_stamp == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} fails the clock check and stamps no events."
+          summary: "{{ $value }} nodes of site {{ $labels.site }} fail the clock check and stamp no events."
       - alert: MulberryDiskNearlyFull
-        expr: mulberry_disk_nearly_full == 1
+        expr: count by (site) (mulberry_disk_nearly_full == 1)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has disk space for cancels only."
-      - alert: MulberryNodeDown
-        expr: up{job="mulberry"} == 0
+          summary: "{{ $value }} nodes of site {{ $labels.site }} have disk space for cancels only."
+      # Both other sites have lost it. The second term leaves a site that is down to the first rule.
+      - alert: MulberrySiteCutOff
+        expr: >-
+          label_replace(
+            count by (remote_site) (sum by (site, remote_site) (mulberry_disconnected_shards) > 0) == 2,
+            "site", "$1", "remote_site", "(.*)")
+          and on (site)
+          (sum by (site) (max by (site, group) (mulberry_replica_leader)) == max by (site) (mulberry_groups))
         for: 30s
         labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} runs but is cut off. Its fills are unconfirmed and its quota is stranded."
+      # What survives a collection of the old generation is live data.
+      - alert: MulberryHeapNearlyFull
+        expr: >-
+          max by (site) (jvm_memory_pool_collection_used_bytes{job="mulberry", pool=~".*Old.*"}
+            / on (instance) group_left jvm_memory_max_bytes{job="mulberry", area="heap"}) > 0.75
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Live data fills over 75% of the heap of a node of site {{ $labels.site }}. Raise heap_mib."
+      - alert: MulberryNodeDown
+        expr: up{job="mulberry"} == 0 unless on (site) ALERTS{alertname="MulberryShardWithoutLeader"}
+        for: 30s
+        labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. A second failure at site {{ $labels.site }} can stop shards."
+      - alert: MulberryRequestsRefused
+        expr: sum by (site, reason) (rate(mulberry_refusals_total{reason=~"overloaded|unavailable"}[1m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} refuses requests as {{ $labels.reason }}."
+      - alert: MulberrySlowFills
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(mulberry_fill_latency_seconds_bucket[5m]))) > 0.005
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Local fills take over 5 ms at p99 at site {{ $labels.site }}."
       - alert: MulberryReplicasBehind
         expr: min by (instance) (mulberry_replica_caught_up) == 0
         for: 5m
@@ -38,11 +76,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Do not stop another node of its site."
       - alert: MulberryPeerUnreachable
-        expr: rate(mulberry_peer_messages_dropped_total[1m]) > 0
+        expr: sum by (site) (rate(mulberry_peer_messages_dropped_total[1m])) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach another node. Its log names the node."
+          summary: "Nodes of site {{ $labels.site }} cannot reach another node. Their logs name it."
       - alert: MulberryClockDrifting
         expr: abs(mulberry_clock_offset_seconds) + mulberry_clock_uncertainty_seconds > 0.4
         for: 1m

@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mulberry.cli.export.ShardRange;
+import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,7 +53,9 @@ class VenueSessionTest {
                 .build());
         cluster.waitUntilReady(Duration.ofMinutes(2));
         runSuccessfully("instruments load "
-                + writeFile("instruments.csv", "symbol\nTRADED\nREPEATED\nHALTED\nCLOSED\nLIMITED\nEXAMPLE\nEMPTY\n"));
+                + writeFile(
+                        "instruments.csv",
+                        "symbol\nTRADED\nREPEATED\nHALTED\nCLOSED\nLIMITED\nEXAMPLE\nEMPTY\nMETERED\n"));
         runSuccessfully("accounts load "
                 + writeFile(
                         "accounts.csv",
@@ -298,6 +304,27 @@ class VenueSessionTest {
     }
 
     @Test
+    void metricsCountAndTimeFillsAndCountRefusalsByReason() throws IOException {
+        List<String> names = List.of(
+                "fills_total",
+                "fill_latency_seconds_count",
+                "refusals_total{reason=\"sold_out\"}",
+                "refusals_total{reason=\"invalid_quantity\"}");
+        List<Double> initialValues = readMetrics(names);
+        String order = "order METERED --side buy --price 1" + asTrader;
+
+        runSuccessfully("post METERED --side sell --price 1 --quantity 1" + asDealer);
+        runSuccessfully("post METERED --side sell --price 1 --quantity 1" + asDealer);
+        runSuccessfully(order + " --quantity 2");
+        runSuccessfully(order + " --quantity 2");
+        assertFails(order + " --quantity 0", "INVALID_QUANTITY");
+
+        List<Double> values = readMetrics(names);
+        assertThat(IntStream.range(0, names.size()).mapToObj(index -> values.get(index) - initialValues.get(index)))
+                .containsExactly(2.0, 1.0, 1.0, 1.0);
+    }
+
+    @Test
     void anExportSucceedsWhenSomeShardsHaveNoEvents() {
         assertThat(runSuccessfully("history export " + directory.resolve("sparse.csv")))
                 .contains("sparse.csv");
@@ -342,6 +369,23 @@ class VenueSessionTest {
 
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("filled 25 at 99.875");
         assertThat(process.waitFor()).isZero();
+    }
+
+    /** Returns, for each of {@code names}, the sum of the series that start with it. */
+    private static List<Double> readMetrics(List<String> names) throws IOException {
+        NodeAddresses addresses = cluster.getConfiguration().nodes().getFirst().addresses();
+        try (InputStream input = URI.create(
+                        "http://" + addresses.metricsHost() + ":" + addresses.metricsPort() + "/metrics")
+                .toURL()
+                .openStream()) {
+            String text = new String(input.readAllBytes(), UTF_8);
+            return names.stream()
+                    .map(name -> text.lines()
+                            .filter(line -> line.startsWith("mulberry_" + name))
+                            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                            .sum())
+                    .toList();
+        }
     }
 
     private static Path writeFile(String name, String content) throws IOException {

@@ -26,6 +26,7 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardLoop;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.node.shard.TradingCounters;
 import dev.mulberry.node.shipping.ShippingService;
 import dev.mulberry.node.shipping.SiteLinkTable;
 import dev.mulberry.node.time.TimeService;
@@ -163,6 +164,7 @@ public final class Node {
         services.add(controlLoop.createShardService(shard));
         services.add(new FeedService(shard, reads));
         services.add(PlacementService.createShardService(shard));
+        services.add(new TradingCounters(context.getCounters(), context.getSite()));
         if (context.getTopology().getSiteCount() > 1) {
             services.add(new ShippingService(shard, siteLinks));
         }

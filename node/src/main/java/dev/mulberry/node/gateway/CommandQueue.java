@@ -180,6 +180,11 @@ final class CommandQueue {
             PendingCommand command = takeInFlight(firstNumber);
             firstNumber++;
             if (command != null) {
+                context.getFillTimer()
+                        .onCommandApplied(
+                                command.getSession().getReportAccountId(),
+                                command.requestId,
+                                nowNanos - command.arrivalNanos);
                 admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
                 completeCommand(command);
             }

@@ -34,10 +34,12 @@ final class GatewayContext {
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
     private final NodeContext node;
     private final LoopContext loop;
+    private final FillTimer fillTimer;
     private long pollNumber;
     private long channelsToPoll;
 
     GatewayContext(NodeContext node, LoopContext loop) {
+        fillTimer = new FillTimer(loop);
         this.node = node;
         this.loop = loop;
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
@@ -140,6 +142,10 @@ final class GatewayContext {
 
     boolean sendMessage(int destination, BatchWriter message) {
         return loop.getTransport().send(loop.getAddress(), destination, message.getBuffer(), 0, message.getLength());
+    }
+
+    FillTimer getFillTimer() {
+        return fillTimer;
     }
 
     SubscriberTable getSubscribers() {

@@ -98,6 +98,9 @@ final class ReportDispatcher {
         int origin = item.origin();
         long position = item.position();
         decodeEvent(reader);
+        if (origin == site && event.getType() == EventType.FILL) {
+            context.getFillTimer().onLocalFill(event.getAccountId(), event.getRequestId());
+        }
         dispatchEvent(origin, position, null);
         progress.getCursor().set(origin, position);
     }

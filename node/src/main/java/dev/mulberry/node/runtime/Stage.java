@@ -14,6 +14,8 @@ public enum Stage {
     APPLY,
     /** Work: statuses, health checks and the start of a checkpoint. */
     MAINTAIN,
+    /** Latency, on a gateway loop: from the arrival of an order that fills at once until its fill is reported. */
+    LOCAL_FILL,
     /** Latency: from the arrival of an entry's first request until the entry is proposed. */
     PROPOSAL_WAIT,
     /** Latency: from the proposal of an entry that a client awaits until it is applied. */

@@ -10,8 +10,6 @@ import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.server.node.NodeServer;
 import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -27,14 +25,16 @@ import java.util.function.ToDoubleFunction;
 
 /** Reads a node's counters and published status at each scrape. No loop does any work for it. */
 public final class NodeMetrics implements MultiCollector {
-    private static final String PREFIX = "mulberry_";
+    static final String PREFIX = "mulberry_";
 
+    private final CounterMetrics counters = new CounterMetrics();
     private final NodeServer server;
     private final Node node;
     private final Path dataDirectory;
     private final List<DurationMetric> loopIterations;
     private final List<DurationMetric> stages;
     private final List<DurationMetric> logCommits;
+    private final List<DurationMetric> fillLatencies;
 
     public NodeMetrics(NodeServer server, Path dataDirectory) {
         this.server = server;
@@ -48,6 +48,7 @@ public final class NodeMetrics implements MultiCollector {
         stages = server.getLoops().getThreads().stream()
                 .filter(thread -> Address.getRole(thread.getAddress()) == LoopRole.SHARD)
                 .flatMap(thread -> Arrays.stream(Stage.values())
+                        .filter(stage -> stage != Stage.LOCAL_FILL)
                         .map(stage -> new DurationMetric(
                                 Labels.of(
                                         "loop",
@@ -55,6 +56,12 @@ public final class NodeMetrics implements MultiCollector {
                                         "stage",
                                         stage.name().toLowerCase(Locale.ROOT)),
                                 () -> thread.getTimings().takeStageMicros(stage))))
+                .toList();
+        fillLatencies = server.getLoops().getThreads().stream()
+                .filter(thread -> Address.getRole(thread.getAddress()) == LoopRole.GATEWAY)
+                .map(thread -> new DurationMetric(
+                        Labels.of("loop", Address.formatAddress(thread.getAddress())),
+                        () -> thread.getTimings().takeStageMicros(Stage.LOCAL_FILL)))
                 .toList();
         logCommits = List.of(new DurationMetric(Labels.EMPTY, server.getLogWriter()::takeCommitMicros));
     }
@@ -66,7 +73,10 @@ public final class NodeMetrics implements MultiCollector {
         metrics.add(createHistogram("loop_iteration_seconds", "Busy time of one iteration", loopIterations));
         metrics.add(createHistogram("stage_seconds", "Duration of one stage of the order path", stages));
         metrics.add(createHistogram("log_commit_seconds", "Time to write and sync one batch", logCommits));
-        node.getContext().getCounters().getValues().forEach((name, value) -> metrics.add(createCounter(name, value)));
+        metrics.add(
+                createHistogram("fill_latency_seconds", "From an order's arrival to its fill report", fillLatencies));
+        metrics.addAll(new SiteLinkMetrics(node.getSiteLinks().getStatuses()).collectMetrics());
+        metrics.addAll(counters.collectMetrics(node.getContext().getCounters().getValues()));
         return new MetricSnapshots(metrics);
     }
 
@@ -76,6 +86,10 @@ public final class NodeMetrics implements MultiCollector {
         double expirySeconds = (double) server.getTls().certificateExpiry().getEpochSecond();
         double usableBytes = (double) dataDirectory.toFile().getUsableSpace();
         return List.of(
+                createGauge(
+                        "groups",
+                        "The site's shards and its control group",
+                        context.getTopology().getGroups().length),
                 createGauge("draining", "1 if the node gives up its leaderships", toNumber(context.isDraining())),
                 createGauge("client_connections", "Open client connections", server.getClientConnectionCount()),
                 createGauge("clock_offset_seconds", "Wall time minus reference time", clock.offsetNanos() / 1e9),
@@ -117,14 +131,6 @@ public final class NodeMetrics implements MultiCollector {
                 .name(PREFIX + name)
                 .help(help)
                 .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
-                .build();
-    }
-
-    private static MetricSnapshot createCounter(String name, long value) {
-        return CounterSnapshot.builder()
-                .name(PREFIX + name)
-                .dataPoint(
-                        CounterDataPointSnapshot.builder().value((double) value).build())
                 .build();
     }
 

@@ -1,0 +1,66 @@
+# Each incident at site c fires exactly one alert.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  # All its nodes are down.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="mulberry", site="c", instance="c1"}', values: 0x20}
+      - {series: 'up{job="mulberry", site="c", instance="c2"}', values: 0x20}
+      - {series: 'up{job="mulberry", site="c", instance="c3"}', values: 0x20}
+      - {series: 'mulberry_disconnected_shards{site="a", remote_site="c"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="b", remote_site="c"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryShardWithoutLeader", severity="critical", site="c"}', value: 1}]
+  # Two of its three nodes are down.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="mulberry", site="c", instance="c1"}', values: 1x20}
+      - {series: 'up{job="mulberry", site="c", instance="c2"}', values: 0x20}
+      - {series: 'up{job="mulberry", site="c", instance="c3"}', values: 0x20}
+      - {series: 'mulberry_groups{site="c"}', values: 2x20}
+      - {series: 'mulberry_replica_leader{site="c", group="0"}', values: 0x20}
+      - {series: 'mulberry_replica_leader{site="c", group="control"}', values: 0x20}
+      - {series: 'mulberry_disconnected_shards{site="a", remote_site="c"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="b", remote_site="c"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryShardWithoutLeader", severity="critical", site="c"}', value: 1}]
+  # One node is down.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="mulberry", site="c", instance="c1"}', values: 1x20}
+      - {series: 'up{job="mulberry", site="c", instance="c2"}', values: 1x20}
+      - {series: 'up{job="mulberry", site="c", instance="c3"}', values: 0x20}
+      - {series: 'mulberry_groups{site="c"}', values: 2x20}
+      - {series: 'mulberry_replica_leader{site="c", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_leader{site="c", group="control"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryNodeDown", severity="warning", site="c"}', value: 1}]
+  # It is cut off.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="mulberry", site="c", instance="c1"}', values: 1x20}
+      - {series: 'mulberry_groups{site="c"}', values: 2x20}
+      - {series: 'mulberry_replica_leader{site="c", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_leader{site="c", group="control"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="a", remote_site="c"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="b", remote_site="c"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberrySiteCutOff", severity="critical", site="c"}', value: 1}]
+  # A heap is nearly full.
+  - interval: 10s
+    input_series:
+      - {series: 'jvm_memory_pool_collection_used_bytes{job="mulberry", site="c", instance="c1", pool="ZGC Old Generation"}', values: 80x20}
+      - {series: 'jvm_memory_max_bytes{job="mulberry", site="c", instance="c1", area="heap"}', values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryHeapNearlyFull", severity="critical", site="c"}', value: 1}]

@@ -1,0 +1,85 @@
+package dev.mulberry.node.shard;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.runtime.Counters;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.protocol.Reason;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** Counts a shard's own fills and refusals on its leader, so that the counters of a site's nodes add up. */
+public final class TradingCounters implements ShardService {
+    private final Map<Reason, LongAdder> expiryCounters = new EnumMap<>(Reason.class);
+    private final Map<Reason, LongAdder> rejectionCounters = new EnumMap<>(Reason.class);
+    private final Function<Reason, LongAdder> expiryCounterFactory;
+    private final Function<Reason, LongAdder> rejectionCounterFactory;
+    private final LongAdder fillCounter;
+    private final LongAdder queuedOrderCounter;
+    private final int localSite;
+
+    /** A follower's engine reads it on a background thread. */
+    private volatile boolean leader;
+
+    /** Published once per poll, so that a fill costs no atomic operation. */
+    private int unpublishedFillCount;
+
+    public TradingCounters(Counters counters, int localSite) {
+        this.localSite = localSite;
+        fillCounter = counters.getCounter("fills");
+        queuedOrderCounter = counters.getCounter("orders_queued");
+        expiryCounterFactory = reason -> counters.getCounter("orders_expired_" + formatReason(reason));
+        rejectionCounterFactory = reason -> counters.getCounter("shard_rejected_" + formatReason(reason));
+    }
+
+    @Override
+    public int getSchemaId() {
+        return MessageHeaders.NO_SCHEMA;
+    }
+
+    @Override
+    public void onLeadershipGained() {
+        leader = true;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        leader = false;
+    }
+
+    @Override
+    public void onEvent(int origin, long index, long runningHash, Event event) {
+        if (origin != localSite || !leader) {
+            return;
+        }
+        switch (event.getType()) {
+            case FILL -> unpublishedFillCount++;
+            case ORDER_QUEUED -> queuedOrderCounter.increment();
+            case ORDER_EXPIRED ->
+                expiryCounters
+                        .computeIfAbsent(event.getReason(), expiryCounterFactory)
+                        .increment();
+            case REJECTED, REDUCTION_REJECTED ->
+                rejectionCounters
+                        .computeIfAbsent(event.getReason(), rejectionCounterFactory)
+                        .increment();
+            default -> {}
+        }
+    }
+
+    @Override
+    public long poll(long nowNanos) {
+        if (unpublishedFillCount > 0) {
+            fillCounter.add(unpublishedFillCount);
+            unpublishedFillCount = 0;
+        }
+        return Loop.NO_DEADLINE;
+    }
+
+    private static String formatReason(Reason reason) {
+        return reason.name().toLowerCase(Locale.ROOT);
+    }
+}
