@@ -9,7 +9,6 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
-import dev.mulberry.simulator.workload.DeepBookWorkload;
 import dev.mulberry.simulator.workload.RandomWorkload;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.simulator.workload.SimulatedSubscriber;

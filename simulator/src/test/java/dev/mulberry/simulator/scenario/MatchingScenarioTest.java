@@ -8,7 +8,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
-import dev.mulberry.simulator.workload.DeepBookWorkload;
+import dev.mulberry.simulator.search.DeepBookWorkload;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

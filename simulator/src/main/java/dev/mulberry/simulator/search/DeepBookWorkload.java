@@ -1,5 +1,6 @@
-package dev.mulberry.simulator.workload;
+package dev.mulberry.simulator.search;
 
+import dev.mulberry.simulator.workload.SimulatedClient;
 import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
 
 import dev.mulberry.client.model.Order;
