@@ -30,7 +30,7 @@
 
     <type name="price" primitiveType="int64" description="Fixed point with 8 decimals"/>
     <type name="timestamp" primitiveType="int64" description="Hybrid logical time: nanoseconds since 1970"/>
-    <type name="symbol" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
+    <type name="symbol" primitiveType="char" length="16" characterEncoding="US-ASCII" description="ASCII, padded with zero bytes"/>
     <type name="logPosition" primitiveType="int64" description="Site incarnation * 2^48 + origin log index"/>
     <type name="cursor" primitiveType="int64" length="3" description="One logPosition per site; 0 is the start"/>
     <type name="siteQuantities" primitiveType="int64" length="3" description="One quantity per site"/>
@@ -117,7 +117,7 @@
     </enum>
     <set name="ReportFlags" encodingType="uint8">
       <choice name="terminal" description="The final outcome of the request named by requestId">0</choice>
-      <choice name="queued" description="The order waited for quota">1</choice>
+      <choice name="queued" description="The order waited for quota, or rested">1</choice>
       <choice name="maker" description="A fill of this account's posting; requestId names the posting">2</choice>
       <choice name="duplicate" description="A repeated answer to a repeated request; not part of the stream">3</choice>
       <choice name="continued" description="The next report comes from the same event (drop copy)">4</choice>
@@ -126,16 +126,16 @@
 
   <!-- Client: the first message. Others may follow without waiting. An account may hold several connections. -->
   <sbe:message name="Logon" id="1">
-    <field name="protocolVersion" id="1" type="uint16"/>
-    <field name="heartbeatIntervalMillis" id="2" type="int32" description="The gateway disconnects after three silent intervals"/>
-    <data name="account" id="3" type="varText"/>
-    <data name="secret" id="4" type="varText"/>
+    <field name="protocolVersion" id="1" type="uint16" description="1"/>
+    <field name="heartbeatIntervalMillis" id="2" type="int32" description="1 to 600,000. The gateway disconnects after three silent intervals"/>
+    <data name="account" id="3" type="varText" description="The account's name"/>
+    <data name="secret" id="4" type="varText" description="As the operator issued it"/>
   </sbe:message>
 
   <!-- Gateway: the credentials are valid. A failed logon is answered with Logout. -->
   <sbe:message name="LogonAccepted" id="2">
     <field name="protocolVersion" id="1" type="uint16"/>
-    <field name="accountId" id="2" type="int32"/>
+    <field name="accountId" id="2" type="int32" description="The account's number in reports"/>
     <field name="role" id="3" type="AccountRole"/>
     <field name="nodeId" id="4" type="uint16" description="site * 256 + node number"/>
     <field name="siteCount" id="5" type="uint8"/>
@@ -144,13 +144,13 @@
 
   <!-- Either side: the last message before the sender closes the connection. -->
   <sbe:message name="Logout" id="3">
-    <field name="reason" id="1" type="Reason"/>
-    <data name="detail" id="2" type="varText"/>
+    <field name="reason" id="1" type="Reason" description="NONE from a client"/>
+    <data name="detail" id="2" type="varText" description="For people; its wording may change"/>
   </sbe:message>
 
   <!-- Client: sent when the connection is silent. The gateway echoes it at once, unless it is cut off from its site. -->
   <sbe:message name="Heartbeat" id="4">
-    <field name="sequence" id="1" type="int64"/>
+    <field name="sequence" id="1" type="int64" description="Any value; the echo repeats it"/>
   </sbe:message>
 
   <!-- Gateway: sent once to a connection without a subscription, when the node is warm and reaches every shard. -->
@@ -217,16 +217,16 @@
 
   <!--
     Dealer: a firm offer or bid. Post, Amend, Order and Cancel start with the same three fields. requestId is
-    positive and rises per session; repeating it repeats the answer. cursor is the newest state of the shard
+    positive; repeating it repeats the answer. cursor is the newest state of the shard
     that the client has seen.
   -->
   <sbe:message name="Post" id="10">
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
-    <field name="side" id="4" type="Side"/>
+    <field name="side" id="4" type="Side" description="SELL for an offer, BUY for a bid"/>
     <field name="price" id="5" type="price"/>
-    <field name="quantity" id="6" type="int64"/>
+    <field name="quantity" id="6" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="7" type="int64" description="Smallest fill; 0 for none"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 disables"/>
   </sbe:message>
@@ -236,7 +236,7 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
-    <field name="targetRequestId" id="4" type="int64"/>
+    <field name="targetRequestId" id="4" type="int64" description="The requestId of the Post"/>
     <field name="price" id="5" type="price" description="0 keeps the price"/>
     <field name="quantity" id="6" type="int64" description="Includes fills; 0 keeps the quantity"/>
   </sbe:message>
@@ -248,10 +248,10 @@
     <field name="cursor" id="3" type="cursor"/>
     <field name="side" id="4" type="Side"/>
     <field name="timeInForce" id="5" type="TimeInForce"/>
-    <field name="price" id="6" type="price"/>
-    <field name="quantity" id="7" type="int64"/>
+    <field name="price" id="6" type="price" description="The limit"/>
+    <field name="quantity" id="7" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="8" type="int64" description="Smallest sum of fills; 0 for none"/>
-    <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota from other sites; 0 never waits"/>
+    <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota, up to 60,000; 250 is usual, and 0 never waits"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="3"
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
   </sbe:message>
@@ -261,7 +261,7 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
-    <field name="targetRequestId" id="4" type="int64"/>
+    <field name="targetRequestId" id="4" type="int64" description="The requestId of the Post or Order"/>
   </sbe:message>
 
   <!--
@@ -289,12 +289,12 @@
   <sbe:message name="ExecutionReport" id="20">
     <field name="shard" id="1" type="uint8"/>
     <field name="origin" id="2" type="uint8" description="The site that logged the event"/>
-    <field name="position" id="3" type="logPosition" description="0 for a cancel accepted while no replica may stamp"/>
+    <field name="position" id="3" type="logPosition" description="0 for a cancel that is accepted ahead of its event"/>
     <field name="timestamp" id="4" type="timestamp"/>
     <field name="reportType" id="5" type="ReportType"/>
     <field name="reason" id="6" type="Reason"/>
     <field name="flags" id="7" type="ReportFlags"/>
-    <field name="side" id="8" type="Side" description="This account's side; null if the event does not carry it"/>
+    <field name="side" id="8" type="Side" description="This account's side; 255 if the event does not carry it"/>
     <field name="accountId" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int32"/>
     <field name="requestId" id="11" type="int64"/>
@@ -303,8 +303,8 @@
     <field name="quantity" id="14" type="int64"/>
     <field name="filledQuantity" id="15" type="int64" description="Cumulative; -1 if the event does not carry it"/>
     <field name="remainingQuantity" id="16" type="int64" description="-1 if the event does not carry it"/>
-    <field name="counterpartyAccountId" id="17" type="int32" description="Fills only"/>
-    <field name="counterpartyRequestId" id="18" type="int64" description="Fills only"/>
+    <field name="counterpartyAccountId" id="17" type="int32" description="Fills only: the account on the other side"/>
+    <field name="counterpartyRequestId" id="18" type="int64" description="Fills only: the id of the other side's posting or order"/>
   </sbe:message>
 
   <!--
@@ -361,14 +361,14 @@
   <sbe:message name="RequestStatus" id="32">
     <field name="queryId" id="1" type="int64"/>
     <field name="cursor" id="2" type="cursor"/>
-    <field name="last" id="3" type="BooleanType"/>
+    <field name="last" id="3" type="BooleanType" description="Whether this is the last part"/>
     <data name="reports" id="4" type="varBytes" description="ExecutionReport frames, in history order"/>
   </sbe:message>
 
   <!-- Client: looks up one symbol or, if symbol is empty, lists one page of instruments in id order. -->
   <sbe:message name="InstrumentQuery" id="33">
     <field name="queryId" id="1" type="int64"/>
-    <field name="firstInstrumentId" id="2" type="int32"/>
+    <field name="firstInstrumentId" id="2" type="int32" description="The start of the page, which has up to 4,096 instruments"/>
     <field name="symbol" id="3" type="symbol"/>
   </sbe:message>
 
@@ -393,7 +393,7 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
-    <field name="depth" id="4" type="uint16" description="Price levels per side"/>
+    <field name="depth" id="4" type="uint16" description="Price levels per side, 1 to 1,000"/>
     <field name="updateIntervalMillis" id="5" type="int32" description="Shortest time between updates; 0 for a single answer"/>
   </sbe:message>
 
@@ -429,7 +429,7 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
-    <field name="last" id="4" type="BooleanType"/>
+    <field name="last" id="4" type="BooleanType" description="Whether this is the last part"/>
     <group name="postings" id="5">
       <field name="accountId" id="6" type="int32"/>
       <field name="requestId" id="7" type="int64"/>
@@ -439,7 +439,7 @@
       <field name="price" id="11" type="price"/>
       <field name="issued" id="12" type="int64"/>
       <field name="filled" id="13" type="int64"/>
-      <field name="retired" id="14" type="int64"/>
+      <field name="retired" id="14" type="int64" description="Withdrawn by a reduction or a cancel"/>
       <field name="shares" id="15" type="siteQuantities"/>
       <field name="reserves" id="16" type="siteQuantities"/>
       <field name="inFlight" id="17" type="int64"/>
@@ -456,7 +456,7 @@
     <field name="cursor" id="4" type="cursor"/>
     <field name="view" id="5" type="HistoryView"/>
     <field name="after" id="6" type="cursor" description="The page starts after this cursor"/>
-    <field name="maxEventCount" id="7" type="int32"/>
+    <field name="maxEventCount" id="7" type="int32" description="At least 1"/>
   </sbe:message>
 
   <!-- Gateway: the answer to HistoryQuery. A page may be short, or empty, before the end is reached. -->
@@ -464,7 +464,7 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="shard" id="2" type="uint8"/>
     <field name="nextCursor" id="3" type="cursor" description="The value of after for the next page"/>
-    <field name="frontier" id="4" type="timestamp"/>
+    <field name="frontier" id="4" type="timestamp" description="The time up to which this site has the events of every site"/>
     <field name="endReached" id="5" type="BooleanType"/>
     <group name="events" id="6">
       <field name="origin" id="7" type="uint8"/>
@@ -499,7 +499,7 @@
   <sbe:message name="OperatorRequest" id="50">
     <field name="queryId" id="1" type="int64"/>
     <field name="commandId" id="5" type="int64" description="Random, and kept in a resend; a change applies once per id"/>
-    <field name="last" id="2" type="BooleanType"/>
+    <field name="last" id="2" type="BooleanType" description="Whether this is the last chunk. One holds up to 61,440 bytes of body, and all up to 1,040,000"/>
     <data name="commandName" id="3" type="varText"/>
     <data name="body" id="4" type="varBytes" description="Concatenated: UTF-8 lines of tab-separated arguments"/>
   </sbe:message>
@@ -507,7 +507,7 @@
   <!-- Gateway: one chunk of a command's JSON result. A failed command is answered with QueryRejected. -->
   <sbe:message name="OperatorResponse" id="51">
     <field name="queryId" id="1" type="int64"/>
-    <field name="last" id="2" type="BooleanType"/>
+    <field name="last" id="2" type="BooleanType" description="Whether this is the last chunk"/>
     <data name="body" id="3" type="varBytes"/>
   </sbe:message>
 </sbe:messageSchema>
