@@ -96,6 +96,8 @@ node only after 10 s. It now does after 3 s; a shorter timeout would turn a paus
 ## Cancels 4 s late at a recovering site
 
 That timeout counted only an unanswered heartbeat, so a standby that hung before its logon still cost 10 s. It now counts any silence.
+The first version of that fed an overload: with 9,400 sessions in a generator that got one core, a profile showed over a third of its time in handshakes
+and in replacing standbys. The timeout now doubles with each replacement, and applies only while the session has an active connection.
 
 Another audit delayed 229 cancels by up to 4.0 s. A trader sent 47 a second, so that is again one session. The audit counts a delay only
 while the shard answers other requests, which rules out elections. The logout of sessions with overdue cancels would have hit a whole gateway. But a slow recovery raises the

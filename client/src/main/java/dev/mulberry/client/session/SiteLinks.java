@@ -79,6 +79,7 @@ final class SiteLinks implements GatewayLink.Owner {
     private long primaryDueNanos;
     private long spareDueNanos;
     private long urgentSpareDueNanos;
+    private long silentSpareTimeoutNanos = SILENT_SPARE_TIMEOUT_NANOS;
     private long returnDueNanos = Long.MAX_VALUE;
 
     SiteLinks(
@@ -176,6 +177,7 @@ final class SiteLinks implements GatewayLink.Owner {
         }
         site = logon.getSite();
         refusalCount = 0;
+        silentSpareTimeoutNanos = SILENT_SPARE_TIMEOUT_NANOS;
         if (link.equals(homeProbe)) {
             closeSpare();
             spare = link;
@@ -295,8 +297,10 @@ final class SiteLinks implements GatewayLink.Owner {
                 return dueNanos;
             }
             spare = openLink();
-        } else if (suspect && site != UNKNOWN_SITE && spare.getSilenceNanos(nowNanos) > SILENT_SPARE_TIMEOUT_NANOS) {
-            // The spare owes its logon or a heartbeat. Before the session's first logon no request waits for it.
+        } else if (suspect && active && spare.getSilenceNanos(nowNanos) > silentSpareTimeoutNanos) {
+            // The spare owes its logon or a heartbeat. If handshakes are merely slow, replacing it must not keep them
+            // slow.
+            silentSpareTimeoutNanos *= 2;
             closeSpare();
             spare = openLink();
         } else if (suspect && !spare.hasRespondedSince(getSuspectSinceNanos(current, nowNanos))) {

@@ -229,6 +229,17 @@ class FailoverTest extends SessionFixture {
     }
 
     @Test
+    void givesEachFurtherStandbyMoreTimeForItsHandshake() {
+        startSession(OPTIONS.withHeartbeatInterval(Duration.ofSeconds(60)));
+        Arrays.fill(site.nodeStates, NodeState.PAUSED);
+        sendOrder(1);
+
+        advanceMillis(20_000);
+
+        assertThat(site.connections).hasSize(4);
+    }
+
+    @Test
     void backsOffWhileTheSiteIsDownAndReturnsWithIt() {
         startSession(OPTIONS);
         Arrays.fill(site.nodeStates, NodeState.DOWN);
