@@ -51,8 +51,8 @@ class RandomVenueTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                314, 352, 375, 437, 438, 458, 472, 632, 1372, 1827, 2053, 2104, 2253, 12317, 14504, 14866, 16506, 17294,
-                25767, 29204
+                314, 352, 375, 390, 1121, 1124, 437, 438, 458, 472, 632, 1372, 1827, 2053, 2104, 2253, 12317, 14504,
+                14866, 16506, 17294, 25767, 29204
             })
     void passesSeedThatOnceFailed(long seed) {
         assertThat(new RandomVenueRun(seed).run()).contains(EventType.FILL);

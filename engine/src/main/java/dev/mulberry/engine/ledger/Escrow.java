@@ -137,6 +137,11 @@ public final class Escrow {
         setFlag(posting, Postings.FLAG_STOPPED, true);
     }
 
+    /** Takes a posting that the sweep will withdraw out of its book's sums at once. */
+    public void excludeUntilSweep(int posting) {
+        setFlag(posting, Postings.FLAG_AWAITS_SWEEP, true);
+    }
+
     /** Stops local fills for good, without an event. */
     public void withdrawPosting(int posting) {
         setFlag(posting, Postings.FLAG_WITHDRAWN, true);

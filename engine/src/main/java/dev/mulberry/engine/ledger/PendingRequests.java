@@ -289,6 +289,10 @@ public final class PendingRequests extends RequestRows {
                 deleteRow(request);
                 // An owner can inherit a copy of its own request, and may have been reviewing the other row.
                 queueReviewsOfTarget(answer.getAccountId(), answer.getTargetRequestId(), answer.getInstrumentId());
+                for (int copy = findOverflowedCopy(answer); copy != NO_ROW; copy = findNextCopy(copy, answer)) {
+                    budget.spendRows(1);
+                    queueReview(copy);
+                }
                 return;
             }
         }

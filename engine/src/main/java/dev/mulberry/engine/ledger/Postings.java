@@ -46,8 +46,11 @@ public final class Postings extends RequestRows {
     /** A mass cancel or the close covers the posting, and another site is expected to cancel it. */
     public static final int FLAG_WITHDRAWN = 1 << 7;
 
+    /** A search found that the posting is covered, before the sweep did. */
+    public static final int FLAG_AWAITS_SWEEP = 1 << 6;
+
     public static final int FLAGS_NOT_TRADABLE =
-            FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED | FLAG_WITHDRAWN;
+            FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED | FLAG_WITHDRAWN | FLAG_AWAITS_SWEEP;
 
     private static final int FLAG_REVIEW_QUEUED = 1 << 5;
     private static final int POSTING_SITE_SHIFT = 8;

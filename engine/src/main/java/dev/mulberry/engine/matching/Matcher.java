@@ -74,7 +74,7 @@ public final class Matcher {
         if (!withdrawals.coversPosting(posting)) {
             return false;
         }
-        escrow.stopFilling(posting);
+        escrow.excludeUntilSweep(posting);
         search.recordRemovedRow();
         return true;
     }
