@@ -99,6 +99,7 @@
   <sbe:message name="CommandRefused" id="13">
     <field name="commandNumber" id="1" type="int64"/>
     <field name="reason" id="2" type="reason"/>
+    <field name="accountAtLimit" id="3" type="uint8" description="1 if the account holds its share of the engines' rows"/>
   </sbe:message>
 
   <!-- FeedBatch item: the command repeats a request whose first event is at firstPosition of this site's log. -->

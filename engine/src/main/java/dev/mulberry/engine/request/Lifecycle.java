@@ -130,12 +130,12 @@ public final class Lifecycle {
         remoteOrders.getScan().restart();
     }
 
-    /** Returns whether {@link #runUrgentStep} has work. */
     /** Has the postings and orders of delisted instruments ended. */
     public void sweepDelistedRows() {
         sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
     }
 
+    /** Returns whether {@link #runUrgentStep} has work. */
     public boolean hasUrgentWork() {
         return rules3MassCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
     }

@@ -1,6 +1,7 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.node.feed.codec.CommandDecoder;
+import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
@@ -29,21 +30,28 @@ final class CommandIntake {
 
     private final Shard shard;
     private final DiskReserveGuard diskReserve;
+    private final MemoryGuard memoryGuard;
 
     CommandIntake(Shard shard) {
         this.shard = shard;
         diskReserve = new DiskReserveGuard(shard);
+        memoryGuard = new MemoryGuard(shard.getNodeContext().getEngineMemory());
     }
 
     void submitCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
         boolean refusable = command.refusable() != 0;
+        Verdict memoryVerdict =
+                memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);
 
         if (refusable
                 ? shard.getNodeContext().isDiskNearlyFull()
                 : !diskReserve.admitCommand(command.accountId(), commandBytes)) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
-        } else if (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+        } else if (memoryVerdict == Verdict.ACCOUNT_AT_LIMIT) {
+            sender.addAccountLimitRefusal(commandNumber);
+        } else if (memoryVerdict == Verdict.NODE_AT_LIMIT
+                || (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES)) {
             sender.addRefusal(commandNumber, Reason.OVERLOADED);
         } else {
             commandNumbers.addLong(commandNumber);

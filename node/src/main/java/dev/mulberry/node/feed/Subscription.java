@@ -135,7 +135,17 @@ final class Subscription {
     }
 
     void addRefusal(long commandNumber, Reason reason) {
-        endItem(batch.beginMessage(refusedEncoder).commandNumber(commandNumber).reason(reason.value()));
+        endItem(batch.beginMessage(refusedEncoder)
+                .commandNumber(commandNumber)
+                .reason(reason.value())
+                .accountAtLimit(BatchWriter.encodeFlag(false)));
+    }
+
+    void addAccountLimitRefusal(long commandNumber) {
+        endItem(batch.beginMessage(refusedEncoder)
+                .commandNumber(commandNumber)
+                .reason(Reason.OVERLOADED.value())
+                .accountAtLimit(BatchWriter.encodeFlag(true)));
     }
 
     void addDuplicate(long commandNumber, long firstEventIndex) {

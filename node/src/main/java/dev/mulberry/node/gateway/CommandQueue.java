@@ -29,6 +29,10 @@ final class CommandQueue {
     /** Limits what a loop can put into a leader's input queue, where an overflow would end the subscription. */
     private static final int WINDOW_SIZE = 4096;
 
+    private static final Rejection ACCOUNT_AT_LIMIT = new Rejection(
+            Reason.OVERLOADED,
+            "the account has reached its limit of live postings, orders and pending requests; cancel some");
+
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
@@ -148,14 +152,15 @@ final class CommandQueue {
         firstNumber = nextNumber;
     }
 
-    void onRefused(long commandNumber, Reason reason) {
+    void onRefused(long commandNumber, Reason reason, boolean accountAtLimit) {
         PendingCommand command = takeInFlight(commandNumber);
         if (command != null) {
             withdrawIfOvertaken(command);
 
-            boolean uncertain = reason == Reason.DISK_FULL && command.retransmitted;
-            context.rejectCommand(
-                    command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(SHARD_REJECTIONS.get(reason)));
+            boolean uncertain = (reason == Reason.DISK_FULL || (reason == Reason.OVERLOADED && command.cancel))
+                    && command.retransmitted;
+            Rejection rejection = accountAtLimit ? ACCOUNT_AT_LIMIT : SHARD_REJECTIONS.get(reason);
+            context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection));
         }
     }
 

@@ -225,7 +225,10 @@ final class ShardChannel {
                 commands.requestHeldScan();
             }
             case CommandRefusedDecoder.TEMPLATE_ID ->
-                commands.onRefused(reader.decode(refusedDecoder).commandNumber(), Reason.get(refusedDecoder.reason()));
+                commands.onRefused(
+                        reader.decode(refusedDecoder).commandNumber(),
+                        Reason.get(refusedDecoder.reason()),
+                        refusedDecoder.accountAtLimit() != 0);
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
                 CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
                 commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);

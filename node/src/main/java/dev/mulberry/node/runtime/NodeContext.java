@@ -16,6 +16,7 @@ public final class NodeContext {
     private final int nodeId;
     private final NodeSettings settings;
     private final ClockGuard clockGuard;
+    private final EngineMemoryBudget engineMemory;
     private final Counters counters = new Counters();
     private final Map<Integer, RateLimiter> rateLimitersByAccountId = new ConcurrentHashMap<>();
     private volatile Topology topology;
@@ -36,6 +37,7 @@ public final class NodeContext {
         this.topology = topology;
         this.settings = settings;
         this.clockGuard = clockGuard;
+        this.engineMemory = new EngineMemoryBudget(settings.heapBytes(), topology.getShardCount());
     }
 
     public int getNodeId() {
@@ -76,6 +78,10 @@ public final class NodeContext {
 
     public ClockGuard getClockGuard() {
         return clockGuard;
+    }
+
+    public EngineMemoryBudget getEngineMemory() {
+        return engineMemory;
     }
 
     public Counters getCounters() {

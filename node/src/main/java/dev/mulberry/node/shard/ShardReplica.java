@@ -56,7 +56,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         this.node = node;
         this.loop = loop;
         this.engineSettings = createEngineSettings(node);
-        this.engine = new ShardEngine(engineSettings, this);
+        setEngine(new ShardEngine(engineSettings, this));
         this.replica = host.openReplica(shardId, this);
         this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
         this.services = serviceFactory.apply(this).toArray(ShardService[]::new);
@@ -98,6 +98,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public long publishResults(long nowNanos) {
+        node.getEngineMemory().refreshTotals(nowNanos);
         return Math.min(pollServices(nowNanos), getProposalDeadlineNanos(nowNanos));
     }
 
@@ -133,12 +134,12 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public Runnable readSnapshot(InputStream input) throws IOException {
         ShardEngine restored = ShardEngine.readSnapshot(engineSettings, this, input);
-        return () -> engine = restored;
+        return () -> setEngine(restored);
     }
 
     @Override
     public void resetState() {
-        engine = new ShardEngine(engineSettings, this);
+        setEngine(new ShardEngine(engineSettings, this));
     }
 
     @Override
@@ -304,6 +305,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void requestPoll() {
         replica.requestPoll();
+    }
+
+    private void setEngine(ShardEngine newEngine) {
+        engine = newEngine;
+        node.getEngineMemory().setEngine(shardId, newEngine.getMemory());
     }
 
     private long pollServices(long nowNanos) {

@@ -95,6 +95,10 @@ public final class NodeMetrics implements MultiCollector {
                 createGauge("clock_offset_seconds", "Wall time minus reference time", clock.offsetNanos() / 1e9),
                 createGauge("clock_uncertainty_seconds", "Error of reference time", clock.uncertaintyNanos() / 1e9),
                 createGauge("clock_may_stamp", "1 if the node passes the clock check", toNumber(clock.mayStamp())),
+                createGauge("engine_rows", "Live postings, waiting orders and pending requests", (double)
+                        context.getEngineMemory().getLiveRowCount()),
+                createGauge("engine_row_limit", "The number of engine rows that the heap allows", (double)
+                        context.getEngineMemory().getRowLimit()),
                 createGauge("disk_usable_bytes", "Free space for the data directory", usableBytes),
                 createGauge("disk_nearly_full", "1 if only cancels are accepted", toNumber(context.isDiskNearlyFull())),
                 createGauge(

@@ -1,0 +1,87 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.engine.EngineMemory;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.engine.ledger.RequestTable;
+import dev.mulberry.engine.state.RowPool;
+import dev.mulberry.node.runtime.EngineMemoryBudget;
+import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
+import org.agrona.DirectBuffer;
+
+/**
+ * Checks a client's command against the node's {@link EngineMemoryBudget} before a leader proposes it.
+ *
+ * <p>Few orders, amends and cancels take a row for long, so an account at its limit may send them while their table is small.
+ * A cancel that stops something is always admitted, because its target bounds it.
+ */
+final class MemoryGuard {
+    /** Other cancels may exceed the limit by this fraction: their target may be in flight, or wait at another site. */
+    private static final int CANCEL_ALLOWANCE_DIVISOR = 2;
+
+    /** The size of a cancel. A shorter command is truncated, and the engine skips it. */
+    private static final int MIN_COMMAND_BYTES =
+            MessageHeaderDecoder.ENCODED_LENGTH + CancelCommandDecoder.BLOCK_LENGTH;
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final CancelCommandDecoder cancel = new CancelCommandDecoder();
+    private final EngineMemoryBudget budget;
+
+    MemoryGuard(EngineMemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    /** @param refusable false for a cancel, and for a request that an earlier leader may have run */
+    Verdict checkCommand(ShardEngine engine, int accountId, DirectBuffer command, boolean refusable) {
+        if (command.capacity() < MIN_COMMAND_BYTES) {
+            return Verdict.ADMITTED;
+        }
+        EngineMemory memory = engine.getMemory();
+        int templateId = header.wrap(command, 0).templateId();
+        if (!refusable) {
+            return switch (templateId) {
+                case CancelCommandDecoder.TEMPLATE_ID -> checkCancel(engine, accountId, command);
+                case MassCancelCommandDecoder.TEMPLATE_ID -> checkCancelRow(accountId, memory.deferredCancels());
+                default -> Verdict.ADMITTED;
+            };
+        }
+        return switch (templateId) {
+            case PostCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.postings(), true);
+            case OrderCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.waitingOrders(), false);
+            case AmendCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.pendingRequests(), false);
+            default -> Verdict.ADMITTED;
+        };
+    }
+
+    private Verdict checkRequest(ShardEngine engine, int accountId, RowPool table, boolean alwaysTakesRow) {
+        // Under earlier rules only a new request evicts old ones, so a refusal would never end.
+        if (!budget.hasRoomForRequest(engine.getMemory())
+                && engine.getRulesVersion() >= RequestTable.IDLE_EVICTION_RULES_VERSION) {
+            return Verdict.NODE_AT_LIMIT;
+        }
+        return alwaysTakesRow || !budget.isSmall(table) ? budget.checkRow(accountId, table, 0) : Verdict.ADMITTED;
+    }
+
+    private Verdict checkCancel(ShardEngine engine, int accountId, DirectBuffer command) {
+        Verdict verdict = checkCancelRow(accountId, engine.getMemory().pendingRequests());
+        if (verdict == Verdict.ADMITTED) {
+            verdict = checkCancelRow(accountId, engine.getMemory().deferredCancels());
+        }
+        cancel.wrapAndApplyHeader(command, 0, header);
+        return verdict == Verdict.ADMITTED
+                        || engine.isFillable(accountId, cancel.targetRequestId(), cancel.instrumentId())
+                ? Verdict.ADMITTED
+                : verdict;
+    }
+
+    private Verdict checkCancelRow(int accountId, RowPool table) {
+        return budget.isSmall(table)
+                ? Verdict.ADMITTED
+                : budget.checkRow(accountId, table, budget.getRowLimit() / CANCEL_ALLOWANCE_DIVISOR);
+    }
+}

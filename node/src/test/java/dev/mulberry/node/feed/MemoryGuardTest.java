@@ -1,0 +1,166 @@
+package dev.mulberry.node.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.node.runtime.EngineMemoryBudget;
+import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemoryGuardTest {
+    /** A thousandth of the default heap. */
+    private static final long HEAP_BYTES = (2560L << 20) / 1000;
+
+    private static final int ROW_LIMIT = 1677;
+    private static final int ACCOUNT_LIMIT = 839;
+    private static final int SHARD_COUNT = 8;
+    private static final int MAX_COMMAND_COUNT = 30_000;
+    private static final long REFRESH_NANOS = 20_000_000;
+    private static final EngineListener NO_LISTENER = new EngineListener() {};
+
+    private final EngineMemoryBudget budget = new EngineMemoryBudget(HEAP_BYTES, SHARD_COUNT);
+    private final MemoryGuard guard = new MemoryGuard(budget);
+    private final ShardEngine[] engines = new ShardEngine[SHARD_COUNT];
+    private final CommandWriter commands = new CommandWriter();
+    private final EntryWriter entry = new EntryWriter();
+    private boolean originVerified = true;
+    private long requestId;
+
+    @Test
+    void accountGetsHalfOfTheRowsOverAllShardsAndOthersCanStillPost() {
+        createEngines(1);
+
+        assertThat(countAdmitted(index -> index % SHARD_COUNT, _ -> writePost(1)))
+                .isEqualTo(ACCOUNT_LIMIT);
+
+        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.ACCOUNT_AT_LIMIT);
+        assertThat(submitCommand(0, commands.writeAmend(1, ++requestId, 0, 1, 101, 0)))
+                .isEqualTo(Verdict.ADMITTED);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isEqualTo(ACCOUNT_LIMIT / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 40})
+    void thousandthOfTheDefaultHeapHoldsAThousandPostings(int dealerCount) {
+        createEngines(3);
+
+        assertThat(countAdmitted(index -> index % SHARD_COUNT, index -> writePost(index % dealerCount)))
+                .isBetween(1000, ROW_LIMIT);
+    }
+
+    @Test
+    void restingOrdersCountAndARestoredEngineKeepsTheirCount() throws IOException {
+        createEngines(1);
+        assertThat(countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.DAY))).isEqualTo(ACCOUNT_LIMIT);
+
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        engines[0].captureSnapshot().writeTo(snapshot);
+        engines[0] = ShardEngine.readSnapshot(
+                engines[0].getSettings(), NO_LISTENER, new ByteArrayInputStream(snapshot.toByteArray()));
+        budget.setEngine(0, engines[0].getMemory());
+
+        assertThat(submitCommand(0, writeOrder(TimeInForce.DAY))).isEqualTo(Verdict.ACCOUNT_AT_LIMIT);
+        assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
+        assertThat(submitCommand(0, writeOrder(TimeInForce.DAY))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cancelsThatStopNothingAreBoundedWhilePendingOrDeferred(boolean canLogEvents) {
+        createEngines(3);
+        submitCommand(0, writePost(1));
+        originVerified = canLogEvents;
+
+        assertThat(countAdmitted(_ -> 0, _ -> writeCancel(++requestId))).isBetween(ACCOUNT_LIMIT, ROW_LIMIT);
+
+        assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void fillingAndEmptyingOneShardAfterAnotherDoesNotGrowTheTablesWithoutBound() {
+        createEngines(1);
+        IntStream.range(0, SHARD_COUNT).forEach(shardId -> {
+            long firstId = requestId + 1;
+            int postingCount = countAdmitted(_ -> shardId, _ -> writePost(1));
+            IntStream.range(0, postingCount).forEach(index -> submitCommand(shardId, writeCancel(firstId + index)));
+            assertThat(postingCount).isGreaterThan(50);
+        });
+
+        assertThat(IntStream.range(0, SHARD_COUNT)
+                        .map(shardId -> engines[shardId].getMemory().meter().getAllocatedRowCount())
+                        .sum())
+                .isLessThan(ROW_LIMIT * 9 / 4);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isEqualTo(ACCOUNT_LIMIT);
+    }
+
+    @Test
+    void fullRequestTablesRefuseOnlyTheShardThatFilledThem() {
+        createEngines(1);
+
+        assertThat(countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.IOC))).isEqualTo(16_777);
+
+        assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.NODE_AT_LIMIT);
+        assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
+        assertThat(submitCommand(1, writePost(2))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    private void createEngines(int siteCount) {
+        for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+            engines[shardId] = new ShardEngine(EngineSettings.createDefault(0, siteCount), NO_LISTENER);
+            budget.setEngine(shardId, engines[shardId].getMemory());
+        }
+    }
+
+    /** Submits commands until one is refused. */
+    private int countAdmitted(IntUnaryOperator shardByIndex, IntUnaryOperator commandWriter) {
+        int count = 0;
+        while (count < MAX_COMMAND_COUNT
+                && submitCommand(shardByIndex.applyAsInt(count), commandWriter.applyAsInt(count)) == Verdict.ADMITTED) {
+            count++;
+        }
+        return count;
+    }
+
+    private Verdict submitCommand(int shardId, int length) {
+        int accountId = commands.getBuffer().getInt(Long.BYTES);
+        budget.refreshTotals(requestId * REFRESH_NANOS);
+        boolean refusable =
+                new MessageHeaderDecoder().wrap(commands.getBuffer(), 0).templateId()
+                        != CancelCommandDecoder.TEMPLATE_ID;
+        Verdict verdict = guard.checkCommand(engines[shardId], accountId, commands.getBuffer(), refusable);
+        if (verdict == Verdict.ADMITTED) {
+            entry.reset();
+            entry.appendCommand(commands.getBuffer(), 0, length);
+            entry.writeHeader(1_800_000_000_000_000_000L + requestId * 1000, requestId * 1000, originVerified);
+            engines[shardId].apply(entry.getBuffer(), 0, entry.getLength());
+        }
+        return verdict;
+    }
+
+    private int writePost(int accountId) {
+        return commands.writePost(accountId, ++requestId, 0, Side.SELL, 100, 30, 0, 0);
+    }
+
+    private int writeOrder(TimeInForce timeInForce) {
+        return commands.writeOrder(1, ++requestId, 0, Side.BUY, timeInForce, 99, 1, 0, 0);
+    }
+
+    private int writeCancel(long targetRequestId) {
+        return commands.writeCancel(1, ++requestId, 0, targetRequestId);
+    }
+}
