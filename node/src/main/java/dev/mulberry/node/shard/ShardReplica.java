@@ -89,6 +89,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public long proposeEntries(long nowNanos) {
+        node.getEngineMemory().refreshTotals(nowNanos);
         long deadlineNanos = pollServices(nowNanos);
         if (isLeader()) {
             proposer.proposeEntries(engine.getNextDeadlineNanos(), nowNanos);
@@ -98,7 +99,6 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public long publishResults(long nowNanos) {
-        node.getEngineMemory().refreshTotals(nowNanos);
         return Math.min(pollServices(nowNanos), getProposalDeadlineNanos(nowNanos));
     }
 
