@@ -37,6 +37,8 @@ The gateway knows the requests that it held or refused, and the library those th
 none, so a copy that a paused node of its former site delivers after the mass cancel is not covered.
 
 My first version withdrew amends too. The simulator rejected that: `TARGET_CLOSED` was untrue while the posting had no cancel event yet.
+One seed in a few hundred found another path: a leader refused a post, accepted the mass cancel behind it, and died before answering. The gateway
+resent both, the post ran, and the mass cancel was a repeat. A resent request is now withdrawn first.
 
 ## Repeats
 
@@ -55,6 +57,9 @@ range of 16 bytes: a list for each of 9,400 accounts in 64 shards would take 170
 
 A set of bounded size cannot tell a new id inside a range from an old one, and running it could trade twice. So a process whose clock is more
 than the retention of 20 s behind another's is still refused.
+
+At the upgrade, a floor above 2^40 comes to stand for its upper half only. That frees an account which a stray id had locked out. It also forgets
+the small ids of an account that mixed them with clock ids, against the documentation of 0.4.0.
 
 ## The close
 

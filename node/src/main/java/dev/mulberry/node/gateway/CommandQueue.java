@@ -147,6 +147,11 @@ final class CommandQueue {
             if (command != null) {
                 command.setInWindow(false);
                 unsent.addFirst(command);
+                // The leader may have refused this copy and applied the mass cancel behind it, without the answers
+                // arriving.
+                if (withdrawIfOvertaken(command)) {
+                    unsent.addFirst(unsent.removeLast());
+                }
             }
         }
         firstNumber = nextNumber;
@@ -267,15 +272,17 @@ final class CommandQueue {
         }
     }
 
-    /** Keeps every copy of a request from running after a mass cancel that its session created later. */
-    private void withdrawIfOvertaken(PendingCommand command) {
+    /** Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after {@code command}. */
+    private boolean withdrawIfOvertaken(PendingCommand command) {
         Session session = command.getSession();
         long massCancelId = session.getMassCancels().findCoveringId(command.requestId, command.instrumentId);
-        if (massCancelId != SessionMassCancels.NOT_COVERED && command.withdrawable) {
-            unsent.add(pool.acquireWithdrawal(
-                    session, massCancelId, command.instrumentId, command.requestId, /* atAllSites= */ false));
-            context.requestChannelPoll(shardId);
+        if (massCancelId == SessionMassCancels.NOT_COVERED || !command.withdrawable) {
+            return false;
         }
+        unsent.add(pool.acquireWithdrawal(
+                session, massCancelId, command.instrumentId, command.requestId, /* atAllSites= */ false));
+        context.requestChannelPoll(shardId);
+        return true;
     }
 
     /** Without its session, an order must not run long after it was placed, nor a post after cancel-on-disconnect. */

@@ -90,6 +90,22 @@ class MassCancelTest extends VenueFixture {
     }
 
     @Test
+    void aRequestWhoseRefusalWasLostWithTheLeaderDoesNotRunWhenResent() {
+        leader.committing = false;
+        guarded.post(3, 2, 30);
+        sendMassCancel(guarded, 4);
+        leader.stamping = false;
+        leader.commitProposals();
+        leader.stamping = true;
+        leader.committing = true;
+        leader.electLeader();
+        venue.runMillis(200);
+
+        assertThat(guarded.getReportTypes()).contains(ReportType.REJECTED);
+        assertThat(countGuardedPostings()).isZero();
+    }
+
+    @Test
     void aWithdrawnRequestNeverRuns() {
         guarded.sendMessage(
                 new WithdrawRequestEncoder(),

@@ -1,6 +1,5 @@
 package dev.mulberry.simulator.search;
 
-import dev.mulberry.simulator.workload.SimulatedClient;
 import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
 
 import dev.mulberry.client.model.Order;
@@ -8,6 +7,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 
 /** Two accounts that cause the most matching work: all-or-none postings, and resting orders that no combination of them fills. */
