@@ -152,7 +152,7 @@ final class PendingRequests {
         if (entry != null && !(entry.request instanceof MassCancel)) {
             entriesById.remove(requestId);
         }
-        uncertainRequests.onReport(requestId);
+        uncertainRequests.onReport(report);
         recordOrderState(report, entry, terminal);
         recordCancelState(requestId, entry, terminal);
         answered |= entry != null;

@@ -3,8 +3,10 @@ package dev.mulberry.client.session;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,9 +36,10 @@ final class UncertainRequests {
         }
     }
 
-    void onReport(long requestId) {
+    void onReport(ExecutionReportDecoder report) {
         if (!targetsById.isEmpty()) {
-            targetsById.remove(requestId);
+            targetsById.remove(
+                    report.reportType() == ReportType.CANCELLED ? report.targetRequestId() : report.requestId());
         }
     }
 
@@ -57,10 +60,11 @@ final class UncertainRequests {
         });
     }
 
+    /** A request of another site stays until its cancel is final, because a repeat of the mass cancel may reach that site first. */
     void onMassCancelAccepted(Request massCancel) {
         targetsById
                 .headMap(massCancel.requestId())
                 .values()
-                .removeIf(target -> massCancel.coversInstrument(target.instrumentId()));
+                .removeIf(target -> !target.mayBeAtAnotherSite() && massCancel.coversInstrument(target.instrumentId()));
     }
 }
