@@ -381,10 +381,13 @@
       <field name="shard" id="5" type="uint8"/>
       <field name="halted" id="6" type="BooleanType"/>
       <field name="symbol" id="7" type="symbol"/>
-      <field name="delisted" id="8" type="BooleanType" sinceVersion="3" description="It never trades again, and is also halted"/>
-      <field name="tickSize" id="9" type="price" sinceVersion="3" description="Prices are multiples of it; 0 for none"/>
-      <field name="lotSize" id="10" type="int32" sinceVersion="3" description="Quantities are multiples of it; 0 for none"/>
-      <field name="minQuantity" id="11" type="int64" sinceVersion="3" description="The smallest posting or order; 0 for none"/>
+    </group>
+    <group name="rules" id="8" sinceVersion="3" description="Those of the instruments that have a rule or are delisted">
+      <field name="instrumentId" id="9" type="int32"/>
+      <field name="delisted" id="10" type="BooleanType" description="It never trades again, and is also halted"/>
+      <field name="tickSize" id="11" type="price" description="Prices are multiples of it; 0 for none"/>
+      <field name="lotSize" id="12" type="int32" description="Quantities are multiples of it; 0 for none"/>
+      <field name="minQuantity" id="13" type="int64" description="The smallest posting or order; 0 for none"/>
     </group>
   </sbe:message>
 

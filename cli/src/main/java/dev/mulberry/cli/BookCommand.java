@@ -6,6 +6,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Side;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -31,8 +32,14 @@ final class BookCommand extends SessionCommand {
     int runSession(Session session) {
         Instrument instrument = session.findInstrument(symbol).join();
         if (watch) {
-            session.subscribeToBook(instrument, depth, UPDATE_INTERVAL, this::printBook)
-                    .join();
+            CompletableFuture<Void> outputFailure = new CompletableFuture<>();
+            CompletableFuture<Void> subscription = session.subscribeToBook(instrument, depth, UPDATE_INTERVAL, book -> {
+                printBook(book);
+                if (getOutput().checkError()) {
+                    outputFailure.complete(null);
+                }
+            });
+            CompletableFuture.anyOf(subscription, outputFailure).join();
         } else {
             printBook(session.getBook(instrument, depth).join());
         }

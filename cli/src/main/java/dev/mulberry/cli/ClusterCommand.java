@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeAddresses;
@@ -45,6 +46,7 @@ final class ClusterCommand {
             @Mixin LocalClusterShape shape,
             @Option(names = "--foreground", description = "Run until interrupted.") boolean foreground)
             throws IOException, InterruptedException {
+        requireExistingShape();
         if (foreground) {
             superviseCluster(shape.createBuilder(directory).build());
         } else if (ClusterSupervisor.findProcess(directory).isEmpty()) {
@@ -72,6 +74,25 @@ final class ClusterCommand {
         }
         System.out.println(
                 (supervisor.isPresent() ? "Stopped the cluster" : "No cluster is running") + " in " + directory);
+    }
+
+    /** An existing cluster restarts as it was, so an option that asks for another shape would be ignored. */
+    private void requireExistingShape() {
+        Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
+        if (Files.exists(file)) {
+            Topology topology = ClusterConfiguration.read(file).topology();
+            requireOptionValue("--sites", topology.getSiteCount());
+            requireOptionValue("--shards", topology.getShardCount());
+            requireOptionValue("--nodes-per-site", topology.getNodeIds(0).size());
+        }
+    }
+
+    private void requireOptionValue(String option, int existingValue) {
+        int value = spec.commandLine().getParseResult().subcommand().matchedOptionValue(option, existingValue);
+        if (value != existingValue) {
+            throw new IllegalArgumentException("the cluster in " + directory + " has " + option + " " + existingValue
+                    + ", not " + value + "; name another --directory");
+        }
     }
 
     private void superviseCluster(LocalClusterOptions options) throws IOException, InterruptedException {

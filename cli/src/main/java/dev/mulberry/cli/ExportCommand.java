@@ -6,6 +6,7 @@ import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
 import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.node.control.AccountRow;
@@ -100,23 +101,17 @@ final class ExportCommand extends SessionCommand {
             throw new IllegalArgumentException(
                     "--follow cannot be combined with --through, --partial or --same-range-as");
         }
-        options.followHistory(
-                session,
-                outputFile,
-                options.findStart(
-                        session, FollowedFile.hasCheckpoint(outputFile) ? List.of() : readPreviousRanges(session)),
-                this::printNote);
-    }
-
-    private List<ShardRange> readPreviousRanges(Session session) throws IOException {
-        return previousExport == null ? List.of() : readVerifiedRanges(session, previousExport);
+        EventToken start = previousExport == null || FollowedFile.hasCheckpoint(outputFile)
+                ? options.findStart(session)
+                : options.findEnd(session, previousExport);
+        options.followHistory(session, outputFile, start, this::printNote);
     }
 
     private List<ShardRange> selectRanges(Session session) throws IOException, InterruptedException {
         if (referenceExport != null) {
             return readVerifiedRanges(session, referenceExport);
         }
-        List<ShardRange> previous = readPreviousRanges(session);
+        List<ShardRange> previous = previousExport == null ? List.of() : readVerifiedRanges(session, previousExport);
         List<HistoryDigest> ends = selectEnds(session);
         List<ShardRange> ranges = new ArrayList<>();
         for (HistoryDigest end : ends) {
@@ -171,7 +166,7 @@ final class ExportCommand extends SessionCommand {
     }
 
     /** Reads the ranges of an export, and checks that this site has the same history up to their ends. */
-    private static List<ShardRange> readVerifiedRanges(Session session, Path export) throws IOException {
+    static List<ShardRange> readVerifiedRanges(Session session, Path export) throws IOException {
         List<ShardRange> ranges = ShardRange.readRanges(export);
         for (ShardRange range : ranges) {
             if (range.shardCount() != session.getLogon().shardCount()

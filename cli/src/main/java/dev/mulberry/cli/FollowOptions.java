@@ -13,7 +13,6 @@ import dev.mulberry.protocol.Protocol;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -42,45 +41,67 @@ final class FollowOptions {
             description = "With --follow: where a new file starts. Default: the first event.")
     private @Nullable String startToken;
 
-    /** Returns where a new file starts, given the ranges of {@code --after}, if any. */
-    EventToken findStart(Session session, List<ShardRange> previousRanges) {
+    private @Nullable RowFormatter formatter;
+
+    /** Returns where a new file starts without {@code --after}. */
+    EventToken findStart(Session session) {
         if (startToken == null) {
-            return previousRanges.isEmpty()
-                    ? EventToken.ofBeginning(session.getLogon().shardCount())
-                    : new EventToken(
-                            previousRanges.stream().map(ShardRange::through).toList());
-        }
-        if (!previousRanges.isEmpty()) {
-            throw new IllegalArgumentException("--token cannot be combined with --after");
+            return EventToken.ofBeginning(session.getLogon().shardCount());
         }
         return startToken.equals("now") ? session.getCurrentEventToken().join() : EventToken.parse(startToken);
+    }
+
+    /** Returns the end of {@code previous}, which is an export or a followed file. */
+    EventToken findEnd(Session session, Path previous) throws IOException {
+        if (startToken != null) {
+            throw new IllegalArgumentException("--token cannot be combined with --after");
+        }
+        if (!FollowedFile.hasCheckpoint(previous)) {
+            return new EventToken(ExportCommand.readVerifiedRanges(session, previous).stream()
+                    .map(ShardRange::through)
+                    .toList());
+        }
+        try (FollowedFile file = openFile(session, previous, findStart(session))) {
+            return file.getToken();
+        }
     }
 
     /** Returns only by an exception. */
     void followHistory(Session session, Path outputFile, EventToken start, Consumer<String> notes)
             throws IOException, InterruptedException {
-        EventFilter filter = internalEvents ? EventFilter.ALL : EventFilter.BUSINESS;
-        try (FollowedFile file =
-                        FollowedFile.open(outputFile, session.getLogon().accountId() + ":" + filter, start);
-                EventSubscription subscription = session.subscribeToEvents(file.getToken(), filter)) {
-            RowFormatter formatter = null;
+        try (FollowedFile file = openFile(session, outputFile, start);
+                EventSubscription subscription = session.subscribeToEvents(file.getToken(), getFilter())) {
             while (true) {
                 HistoryBatch batch =
                         repeatUntilAvailable(() -> subscription.nextBatch().get(), notes);
-                while (true) {
-                    formatter = formatter != null
-                            ? formatter
-                            : repeatUntilAvailable(() -> ExportCommand.createFormatter(session), notes);
-                    try {
-                        file.appendBatch(batch, formatter);
-                        break;
-                    } catch (RowFormatter.UnknownIdException e) {
-                        formatter = null;
-                        Thread.sleep(RETRY_INTERVAL);
-                    }
+                while (!tryAppendBatch(session, file, batch, notes)) {
+                    Thread.sleep(RETRY_INTERVAL);
                 }
             }
         }
+    }
+
+    /** Returns false if the batch names an instrument or account that was created after the names were read. */
+    private boolean tryAppendBatch(Session session, FollowedFile file, HistoryBatch batch, Consumer<String> notes)
+            throws IOException, InterruptedException {
+        if (formatter == null) {
+            formatter = repeatUntilAvailable(() -> ExportCommand.createFormatter(session), notes);
+        }
+        try {
+            file.appendBatch(batch, formatter);
+            return true;
+        } catch (RowFormatter.UnknownIdException e) {
+            formatter = null;
+            return false;
+        }
+    }
+
+    private FollowedFile openFile(Session session, Path file, EventToken start) throws IOException {
+        return FollowedFile.open(file, session.getLogon().accountId() + ":" + getFilter(), start);
+    }
+
+    private EventFilter getFilter() {
+        return internalEvents ? EventFilter.ALL : EventFilter.BUSINESS;
     }
 
     private static <T> T repeatUntilAvailable(Read<T> read, Consumer<String> notes) throws InterruptedException {

@@ -230,6 +230,18 @@ class VenueSessionTest {
     }
 
     @Test
+    void anExistingClusterIsNotStartedWithAnotherShape() {
+        StringWriter errors = new StringWriter();
+
+        int exitCode = MulberryCommand.createCommandLine()
+                .setErr(new PrintWriter(errors))
+                .execute("cluster", "start", "--shards=4", "--directory=" + directory.resolve("cluster"));
+
+        assertThat(exitCode).isNotZero();
+        assertThat(errors.toString()).contains("has --shards 8, not 4");
+    }
+
+    @Test
     void aFailedWriteToStandardOutputFailsTheCommand() {
         PrintWriter closedOutput = new PrintWriter(new StringWriter());
         closedOutput.close();
@@ -237,7 +249,7 @@ class VenueSessionTest {
         assertThat(MulberryCommand.createCommandLine()
                         .setOut(closedOutput)
                         .setErr(new PrintWriter(new StringWriter()))
-                        .execute("instruments", "list", "--config=" + cluster.getConfigurationFile()))
+                        .execute("book", "EMPTY", "--watch", "--config=" + cluster.getConfigurationFile()))
                 .isOne();
     }
 
@@ -254,10 +266,14 @@ class VenueSessionTest {
     }
 
     @Test
-    void aFollowedFileHoldsEachBusinessEventOnceAcrossARestart() throws Exception {
-        Path file = directory.resolve("followed.jsonl");
-        for (String symbol : List.of("FOLLOWED1", "FOLLOWED2")) {
-            Thread follower = Thread.startVirtualThread(() -> runCommand("history export " + file + " --follow"));
+    void followedFilesHoldEachBusinessEventOnceAcrossARestartAndARotation() throws Exception {
+        Path firstFile = directory.resolve("followed.jsonl");
+        Path secondFile = directory.resolve("rotated.csv");
+        for (String symbol : List.of("FOLLOWED1", "FOLLOWED2", "ROTATED")) {
+            Path file = symbol.equals("ROTATED") ? secondFile : firstFile;
+            String start = file.equals(firstFile) ? "" : " --after " + firstFile;
+            Thread follower =
+                    Thread.startVirtualThread(() -> runCommand("history export " + file + " --follow" + start));
             runSuccessfully("history export " + directory.resolve(symbol + ".csv") + " --through " + Instant.now());
             runSuccessfully("instruments load " + writeFile("followed.csv", "symbol\n" + symbol));
             runSuccessfully("post " + symbol + " --side sell --price 1 --quantity 1" + asDealer);
@@ -269,7 +285,8 @@ class VenueSessionTest {
             follower.join();
         }
 
-        assertThat(file)
+        assertThat(secondFile).content().containsOnlyOnce("ROTATED").doesNotContain("FOLLOWED");
+        assertThat(firstFile)
                 .content()
                 .containsOnlyOnce("FOLLOWED1")
                 .containsOnlyOnce("FOLLOWED2")

@@ -33,6 +33,7 @@ import dev.mulberry.protocol.Side;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,9 +70,7 @@ public final class Queries {
             @Override
             void onAnswer(Frame frame, Cursors cursors) {
                 InstrumentListDecoder list = frame.decode(new InstrumentListDecoder());
-                List<InstrumentDetails> instruments = new ArrayList<>();
-                list.instruments().forEach(row -> instruments.add(decodeInstrument(row)));
-                getResult().complete(new InstrumentPage(instruments, list.instrumentCount()));
+                getResult().complete(new InstrumentPage(decodeInstruments(list), list.instrumentCount()));
             }
         };
     }
@@ -242,13 +241,22 @@ public final class Queries {
         return new OperatorQuery(command, CommandBody.encodeRows(rows));
     }
 
-    private static InstrumentDetails decodeInstrument(InstrumentListDecoder.InstrumentsDecoder row) {
-        boolean hasRules = row.actingVersion() >= InstrumentListDecoder.InstrumentsDecoder.tickSizeSinceVersion();
-        return new InstrumentDetails(
-                new Instrument(row.instrumentId(), row.symbol(), row.shard()),
-                hasRules ? new InstrumentRules(row.tickSize(), row.lotSize(), row.minQuantity()) : InstrumentRules.NONE,
-                row.halted() == BooleanType.TRUE,
-                row.delisted() == BooleanType.TRUE);
+    private static List<InstrumentDetails> decodeInstruments(InstrumentListDecoder list) {
+        Map<Integer, InstrumentDetails> detailsById = new LinkedHashMap<>();
+        for (InstrumentListDecoder.InstrumentsDecoder row : list.instruments()) {
+            Instrument instrument = new Instrument(row.instrumentId(), row.symbol(), row.shard());
+            detailsById.put(
+                    instrument.id(),
+                    new InstrumentDetails(instrument, InstrumentRules.NONE, row.halted() == BooleanType.TRUE, false));
+        }
+        for (InstrumentListDecoder.RulesDecoder row : list.rules()) {
+            InstrumentRules rules = new InstrumentRules(row.tickSize(), row.lotSize(), row.minQuantity());
+            detailsById.computeIfPresent(
+                    row.instrumentId(),
+                    (id, details) -> new InstrumentDetails(
+                            details.instrument(), rules, details.halted(), row.delisted() == BooleanType.TRUE));
+        }
+        return List.copyOf(detailsById.values());
     }
 
     private static PostingQuota decodePosting(QuotaDecoder.PostingsDecoder row) {

@@ -13,6 +13,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.InstrumentListEncoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
 import dev.mulberry.protocol.InstrumentRules;
@@ -74,9 +75,9 @@ final class QueryHandler {
             List<Instrument> all = referenceData.getInstruments();
             int firstId = Math.clamp(query.firstInstrumentId(), 0, all.size());
             int endId = Math.min(all.size(), firstId + INSTRUMENT_PAGE_SIZE);
-            sendInstruments(session, query.queryId(), referenceData, all.subList(firstId, endId));
+            sendInstruments(session, query, referenceData, all.subList(firstId, endId));
         } else if (named != null) {
-            sendInstruments(session, query.queryId(), referenceData, List.of(named));
+            sendInstruments(session, query, referenceData, List.of(named));
         } else {
             String detail = "no instrument has the symbol '" + query.symbol() + "'";
             session.rejectQuery(query.queryId(), new Rejection(Reason.UNKNOWN_INSTRUMENT, detail));
@@ -150,26 +151,44 @@ final class QueryHandler {
     }
 
     private void sendInstruments(
-            Session session, long queryId, ReferenceData referenceData, List<Instrument> instruments) {
+            Session session, InstrumentQueryDecoder query, ReferenceData referenceData, List<Instrument> instruments) {
         context.spendRows(instruments.size());
         FrameWriter output = session.getOutput();
         InstrumentListEncoder answer = output.beginFrame(new InstrumentListEncoder())
-                .queryId(queryId)
+                .queryId(query.queryId())
                 .instrumentCount(referenceData.getInstruments().size());
         InstrumentListEncoder.InstrumentsEncoder rows = answer.instrumentsCount(instruments.size());
         for (Instrument instrument : instruments) {
-            InstrumentRules rules = referenceData.getInstrumentRules(instrument.id());
+
             rows.next()
                     .instrumentId(instrument.id())
                     .shard((short) instrument.shard())
                     .halted(Protocol.encodeBoolean(referenceData.isHalted(instrument.id())))
-                    .symbol(instrument.symbol())
-                    .delisted(Protocol.encodeBoolean(referenceData.isDelisted(instrument.id())))
-                    .tickSize(rules.tickSize())
-                    .lotSize(rules.lotSize())
-                    .minQuantity(rules.minQuantity());
+                    .symbol(instrument.symbol());
+        }
+        // A client of an older schema gets exactly the layout that it knows.
+        if (query.actingVersion() >= InstrumentListDecoder.rulesDecoderSinceVersion()) {
+            writeRules(answer, referenceData, instruments);
         }
         output.endFrame(answer);
+    }
+
+    private static void writeRules(
+            InstrumentListEncoder answer, ReferenceData referenceData, List<Instrument> instruments) {
+        InstrumentListEncoder.RulesEncoder ruleRows = answer.rulesCount(instruments.size());
+        for (Instrument instrument : instruments) {
+            InstrumentRules rules = referenceData.getInstrumentRules(instrument.id());
+            boolean delisted = referenceData.isDelisted(instrument.id());
+            if (delisted || !rules.equals(InstrumentRules.NONE)) {
+                ruleRows.next()
+                        .instrumentId(instrument.id())
+                        .delisted(Protocol.encodeBoolean(delisted))
+                        .tickSize(rules.tickSize())
+                        .lotSize(rules.lotSize())
+                        .minQuantity(rules.minQuantity());
+            }
+        }
+        ruleRows.resetCountToIndex();
     }
 
     private static FrameWriter copyFrame(DirectBuffer message) {
