@@ -15,6 +15,7 @@
     <set name="AppendFlags" encodingType="uint8">
       <choice name="atLogStart" description="The leader retains no entry at or before previousIndex">0</choice>
       <choice name="noRollback" description="Valid only if followerRecoveryEpoch is the receiver's">1</choice>
+      <choice name="witnessed" description="The receiver is the leader's witness, and should make the leader its own">2</choice>
     </set>
     <set name="AcknowledgementFlags" encodingType="uint8">
       <choice name="caughtUp" description="The sender has recovered and has little left to apply">0</choice>
@@ -28,6 +29,8 @@
       <choice name="recovered">0</choice>
       <choice name="logLost">1</choice>
       <choice name="rollbackPossible" description="In a request: an operator accepted the loss of a log">2</choice>
+      <choice name="attested" description="In a request: an operator attested the sender's disk">3</choice>
+      <choice name="witnessed" description="In a response: witnessedIndex and witnessedTerm are valid">4</choice>
     </set>
   </types>
 
@@ -78,12 +81,23 @@
   <sbe:message name="RecoveryRequest" id="7">
     <field name="nonce" id="1" type="int64"/>
     <field name="flags" id="2" type="RecoveryFlags"/>
+    <field name="incarnation" id="3" type="int64"/>
   </sbe:message>
   <sbe:message name="RecoveryResponse" id="8">
     <field name="term" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="incarnation" id="3" type="int64"/>
     <field name="flags" id="4" type="RecoveryFlags"/>
+    <field name="witnessedIndex" id="6" type="int64"/>
+    <field name="witnessedTerm" id="7" type="int64"/>
+    <data name="durablePrefix" id="5" type="Bytes" description="A Metadata message"/>
+  </sbe:message>
+  <sbe:message name="Registration" id="10"
+               description="The sender joins no quorum without the receiver. Valid if either token is the receiver's">
+    <field name="term" id="1" type="int64"/>
+    <field name="incarnation" id="2" type="int64"/>
+    <field name="witnessNonce" id="3" type="int64"/>
+    <field name="witnessRecoveryEpoch" id="4" type="int64"/>
     <data name="durablePrefix" id="5" type="Bytes" description="A Metadata message"/>
   </sbe:message>
   <sbe:message name="Metadata" id="9"

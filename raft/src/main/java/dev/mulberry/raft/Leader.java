@@ -22,6 +22,7 @@ final class Leader implements Role {
     private final RaftLog log;
     private final long term;
     private final long firstIndex;
+    private final long startNanos;
 
     /** Removed members that are told so once the change has committed. */
     private final List<Integer> removedNodeIds = new ArrayList<>();
@@ -44,6 +45,7 @@ final class Leader implements Role {
         log = state.log;
         term = state.persistent.getTerm();
         firstIndex = log.getLastIndex() + 1;
+        startNanos = state.nowNanos;
         lastHeartbeatCommitIndex = firstIndex;
         upToDateIndex = firstIndex;
         heartbeatDeadlineNanos = state.getNextHeartbeatNanos();
@@ -184,6 +186,7 @@ final class Leader implements Role {
                 state.changeRole(new PreCandidate(state));
                 return state.nowNanos;
             }
+            reportDownVoters();
         }
         if (!serving && log.getAppliedIndex() >= firstIndex) {
             serving = true;
@@ -217,6 +220,14 @@ final class Leader implements Role {
         lastHeartbeatCommitIndex = Math.max(firstIndex, log.getCommitIndex());
         for (FollowerProgress follower : followers) {
             follower.onHeartbeatInterval();
+        }
+    }
+
+    private void reportDownVoters() {
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && !follower.isResponsive() && state.liveness.isDown(follower.nodeId, startNanos)) {
+                state.registration.onVoterDown(follower.nodeId);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import dev.mulberry.raft.codec.MessageHeaderDecoder;
 import dev.mulberry.raft.codec.MetadataDecoder;
 import dev.mulberry.raft.codec.RecoveryRequestDecoder;
 import dev.mulberry.raft.codec.RecoveryResponseDecoder;
+import dev.mulberry.raft.codec.RegistrationDecoder;
 import dev.mulberry.raft.codec.RejectionDecoder;
 import dev.mulberry.raft.codec.TimeoutNowDecoder;
 import dev.mulberry.raft.codec.VoteRequestDecoder;
@@ -63,6 +64,7 @@ final class MessageBounds {
             case TimeoutNowDecoder.TEMPLATE_ID -> TimeoutNowDecoder.BLOCK_LENGTH;
             case RecoveryRequestDecoder.TEMPLATE_ID -> RecoveryRequestDecoder.BLOCK_LENGTH;
             case RecoveryResponseDecoder.TEMPLATE_ID -> RecoveryResponseDecoder.BLOCK_LENGTH;
+            case RegistrationDecoder.TEMPLATE_ID -> RegistrationDecoder.BLOCK_LENGTH;
             case MetadataDecoder.TEMPLATE_ID -> MetadataDecoder.BLOCK_LENGTH;
             case HardStateRecordDecoder.TEMPLATE_ID -> HardStateRecordDecoder.BLOCK_LENGTH;
             case EntriesRecordDecoder.TEMPLATE_ID -> EntriesRecordDecoder.BLOCK_LENGTH;

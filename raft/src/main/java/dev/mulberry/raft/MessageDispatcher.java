@@ -7,6 +7,7 @@ import dev.mulberry.raft.codec.MetadataDecoder;
 import dev.mulberry.raft.codec.RecoveryFlagsDecoder;
 import dev.mulberry.raft.codec.RecoveryRequestDecoder;
 import dev.mulberry.raft.codec.RecoveryResponseDecoder;
+import dev.mulberry.raft.codec.RegistrationDecoder;
 import dev.mulberry.raft.codec.RejectionDecoder;
 import dev.mulberry.raft.codec.TimeoutNowDecoder;
 import dev.mulberry.raft.codec.VoteRequestDecoder;
@@ -31,6 +32,7 @@ final class MessageDispatcher {
 
     boolean dispatchMessage(int senderId, DirectBuffer buffer, int offset, int length) {
         MessageHeaderDecoder header = frame.header;
+        state.liveness.onMessage(senderId);
         return switch (frame.readTemplateId(buffer, offset, length)) {
             case AppendDecoder.TEMPLATE_ID ->
                 onAppend(senderId, appendDecoder.wrapAndApplyHeader(buffer, offset, header));
@@ -48,6 +50,8 @@ final class MessageDispatcher {
                 onRecoveryRequest(senderId, new RecoveryRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
             case RecoveryResponseDecoder.TEMPLATE_ID ->
                 onRecoveryResponse(senderId, new RecoveryResponseDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case RegistrationDecoder.TEMPLATE_ID ->
+                onRegistration(senderId, new RegistrationDecoder().wrapAndApplyHeader(buffer, offset, header));
             case MetadataDecoder.TEMPLATE_ID -> onRemoval(SnapshotMetadata.decodeOrNull(buffer, offset, length));
             default -> false;
         };
@@ -58,12 +62,16 @@ final class MessageDispatcher {
         if (!cursor.isWellFormed(append.previousIndex(), append.previousTerm(), entries, append.term())) {
             return false;
         }
+        if (!state.registration.admitRequest(senderId)) {
+            return true;
+        }
         if (state.getRole() instanceof Recovering recovering) {
             recovering.onContact(senderId);
         } else if (append.term() < state.persistent.getTerm()) {
             state.outbox.sendRejection(senderId, append);
         } else {
             state.followTerm(append.term()).onAppend(senderId, append, entries);
+            state.registration.onAppend(senderId, append.nonce(), append.flags().witnessed());
         }
         return true;
     }
@@ -92,6 +100,9 @@ final class MessageDispatcher {
     private boolean onVoteRequest(int senderId, VoteRequestDecoder request) {
         EntryId position = new EntryId(request.lastTerm(), request.lastIndex());
         state.outbox.sendRemovalIfRemoved(senderId);
+        if (!state.registration.admitRequest(senderId)) {
+            return true;
+        }
         if (state.getRole() instanceof Recovering recovering) {
             recovering.onContact(senderId);
         } else if (request.flags().preVote()) {
@@ -160,13 +171,28 @@ final class MessageDispatcher {
             state.recovery.setRollbackPossible(true);
         }
         state.outbox.sendRemovalIfRemoved(senderId);
-        state.outbox.sendRecoveryResponse(senderId, request.nonce());
+        state.registration.onRecoveryRequest(senderId, request.flags().attested());
+        state.outbox.sendRecoveryResponse(
+                senderId, request.nonce(), state.registry.claimRegistration(senderId, request.incarnation()));
         return true;
+    }
+
+    /** Both tokens change with each recovery request, so a registration that a restart or revocation has overtaken is void. */
+    private boolean onRegistration(int senderId, RegistrationDecoder registration) {
+        DirectBuffer payload = frame.getPayload();
+        SnapshotMetadata prefix = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
+        boolean current = registration.witnessNonce() == state.fence.getNonce()
+                || registration.witnessRecoveryEpoch() == state.fence.getRecoveryEpoch();
+        if (prefix != null && current) {
+            state.registry.addRegistration(senderId, registration.incarnation(), registration.term(), prefix);
+        }
+        return prefix != null;
     }
 
     private boolean onRecoveryResponse(int senderId, RecoveryResponseDecoder response) {
         DirectBuffer payload = frame.getPayload();
         SnapshotMetadata prefix = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
+        state.registration.onRecoveryResponse(senderId, response.nonce());
         RecoverySurvey survey = state.getRole().getSurvey();
         if (prefix != null && survey != null) {
             RecoveryFlagsDecoder flags = response.flags();
@@ -176,7 +202,8 @@ final class MessageDispatcher {
                     prefix,
                     flags.recovered(),
                     flags.logLost(),
-                    flags.rollbackPossible());
+                    flags.rollbackPossible(),
+                    flags.witnessed() ? new EntryId(response.witnessedTerm(), response.witnessedIndex()) : null);
             survey.onAnswer(senderId, response.nonce(), answer);
         }
         return prefix != null;
@@ -197,7 +224,7 @@ final class MessageDispatcher {
 
     /** Returns whether a response answers a request that the current role sent under the current nonce. */
     private boolean admitResponse(int senderId, long term, long nonce, long recoveryEpoch) {
-        if (nonce != state.fence.getNonce() || recoveryEpoch < 0) {
+        if (!state.registration.admitResponse(senderId) || nonce != state.fence.getNonce() || recoveryEpoch < 0) {
             return false;
         }
         if (term > state.persistent.getTerm()) {

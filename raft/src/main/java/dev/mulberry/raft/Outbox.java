@@ -6,11 +6,13 @@ import dev.mulberry.raft.codec.AppendEncoder;
 import dev.mulberry.raft.codec.MessageHeaderEncoder;
 import dev.mulberry.raft.codec.RecoveryRequestEncoder;
 import dev.mulberry.raft.codec.RecoveryResponseEncoder;
+import dev.mulberry.raft.codec.RegistrationEncoder;
 import dev.mulberry.raft.codec.RejectionEncoder;
 import dev.mulberry.raft.codec.TimeoutNowEncoder;
 import dev.mulberry.raft.codec.VoteRequestEncoder;
 import dev.mulberry.raft.codec.VoteResponseEncoder;
 import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds each message from the replica's current state and hands it to the host. */
 final class Outbox {
@@ -37,6 +39,7 @@ final class Outbox {
                 .flags()
                 .clear()
                 .atLogStart(previousIndex == log.getBaseIndex())
+                .witnessed(nodeId == state.registration.getWitnessId())
                 .noRollback(!state.recovery.isRollbackPossible());
         sendMessage(nodeId, log.copyBatch(previousIndex, endIndex, buffer, append.limit()));
     }
@@ -101,28 +104,45 @@ final class Outbox {
         sendMessage(nodeId, message.limit());
     }
 
-    void sendRecoveryRequest(int nodeId, long nonce, boolean lossAccepted) {
+    void sendRecoveryRequest(int nodeId, long nonce, boolean attested, boolean lossAccepted) {
         RecoveryRequestEncoder request = new RecoveryRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
-                .nonce(nonce);
-        request.flags().clear().rollbackPossible(lossAccepted);
+                .nonce(nonce)
+                .incarnation(state.recovery.getIncarnation());
+        request.flags().clear().attested(attested).rollbackPossible(lossAccepted);
         sendMessage(nodeId, request.limit());
     }
 
-    void sendRecoveryResponse(int nodeId, long nonce) {
+    void sendRecoveryResponse(int nodeId, long nonce, WitnessRegistry.@Nullable Bound bound) {
         RecoveryState recovery = state.recovery;
+        EntryId witnessedPosition = bound == null ? SnapshotMetadata.EMPTY.getPosition() : bound.position();
         RecoveryResponseEncoder response = new RecoveryResponseEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
-                .term(state.persistent.getTerm())
+                .term(Math.max(state.persistent.getTerm(), bound == null ? 0 : bound.term()))
                 .nonce(nonce)
-                .incarnation(recovery.getIncarnation());
+                .incarnation(recovery.getIncarnation())
+                .witnessedIndex(witnessedPosition.index())
+                .witnessedTerm(witnessedPosition.term());
         response.flags()
                 .clear()
                 .recovered(recovery.isRecovered())
+                .witnessed(bound != null)
                 .logLost(recovery.isLogLost())
                 .rollbackPossible(recovery.isRollbackPossible());
         byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
         sendMessage(nodeId, response.putDurablePrefix(prefix, 0, prefix.length).limit());
+    }
+
+    void sendRegistration(int witnessId, long witnessNonce) {
+        byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
+        RegistrationEncoder registration = new RegistrationEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(state.persistent.getTerm())
+                .incarnation(state.recovery.getIncarnation())
+                .witnessNonce(witnessNonce)
+                .witnessRecoveryEpoch(state.fence.getPeerEpoch(witnessId))
+                .putDurablePrefix(prefix, 0, prefix.length);
+        sendMessage(witnessId, registration.limit());
     }
 
     /** Tells {@code nodeId} that it is no longer a member, if the committed and the newest configuration agree on it. */

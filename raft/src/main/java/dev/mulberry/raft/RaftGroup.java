@@ -23,6 +23,7 @@ public final class RaftGroup {
 
     private final ReplicaState state;
     private final MessageDispatcher dispatcher;
+    private boolean shutDown;
 
     /**
      * Creates a replica whose state machine holds {@code snapshot}, which is {@link SnapshotMetadata#EMPTY} if there is
@@ -57,7 +58,7 @@ public final class RaftGroup {
     /** Handles a message from the replica on {@code senderId}, and returns false if it is malformed. */
     public boolean onMessage(int senderId, DirectBuffer message, int offset, int length, long nowNanos) {
         state.nowNanos = nowNanos;
-        return senderId != state.nodeId && dispatcher.dispatchMessage(senderId, message, offset, length);
+        return shutDown || (senderId != state.nodeId && dispatcher.dispatchMessage(senderId, message, offset, length));
     }
 
     /** Reports that every record up to {@code position} is durable. */
@@ -72,6 +73,12 @@ public final class RaftGroup {
 
     /** Reports a reset connection. If {@code nodeId} is the leader, an election starts without the usual timeout. */
     public void onPeerDisconnected(int nodeId, long nowNanos) {
+        onPeerSuspected(nodeId, nowNanos);
+        state.liveness.onDisconnected(nodeId);
+    }
+
+    /** Like {@link #onPeerDisconnected}, for a peer that is only silent. */
+    public void onPeerSuspected(int nodeId, long nowNanos) {
         state.nowNanos = nowNanos;
         state.getRole().onPeerDisconnected(nodeId);
     }
@@ -79,7 +86,15 @@ public final class RaftGroup {
     /** Does a bounded amount of work and returns the time of the next poll, which is {@code nowNanos} if more is ready. */
     public long poll(long nowNanos) {
         state.nowNanos = nowNanos;
-        return state.poll();
+        return shutDown ? NO_DEADLINE : state.poll();
+    }
+
+    /** Tells one other voter where this replica stopped, so that it can restart while the third is down. It then does nothing more. */
+    public void shutDown() {
+        if (!shutDown) {
+            shutDown = true;
+            state.registration.onShutdown();
+        }
     }
 
     /**
@@ -153,11 +168,15 @@ public final class RaftGroup {
                 && changeConfiguration(configuration.withVoter(nodeId));
     }
 
-    /** Removes a member other than the leader, or returns false if no up-to-date majority would remain. */
+    /**
+     * Removes a member other than the leader, or returns false if no up-to-date majority would remain. One of three voters must
+     * be replaced first, because the other two could remove a witness without its knowledge.
+     */
     public boolean removeMember(int nodeId) {
         Configuration configuration = getConfiguration();
         return nodeId != state.nodeId
                 && configuration.isMember(nodeId)
+                && !(configuration.isVoter(nodeId) && configuration.voters().size() == WitnessRegistration.VOTER_COUNT)
                 && changeConfiguration(configuration.withoutMember(nodeId));
     }
 
@@ -166,6 +185,7 @@ public final class RaftGroup {
      * voters answer. A false statement can lose committed entries. It has no effect on a replica that is not waiting.
      */
     public void attestDisk() {
+        state.registration.onAttestation();
         RecoverySurvey survey = state.getRole().getSurvey();
         if (survey != null) {
             survey.attestDisk();
@@ -235,6 +255,7 @@ public final class RaftGroup {
 
     public RaftStatus getStatus() {
         Role role = state.getRole();
+        boolean awaitsWitness = role.getLeaderId() == NO_NODE && state.registration.isAwaitingWitness();
         return new RaftStatus(
                 role.getName(),
                 getTerm(),
@@ -243,8 +264,8 @@ public final class RaftGroup {
                 getCommitIndex(),
                 getAppliedIndex(),
                 getConfiguration(),
-                role.getWaitReason(),
-                role.getAwaitedNodeIds(),
+                awaitsWitness ? RaftStatus.WaitReason.RECOVERY_ANSWERS : role.getWaitReason(),
+                awaitsWitness ? List.of(state.registration.getWitnessId()) : role.getAwaitedNodeIds(),
                 state.recovery.isLogLost(),
                 getUpToDateNodeIds());
     }

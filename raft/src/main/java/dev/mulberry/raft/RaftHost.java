@@ -40,4 +40,7 @@ public interface RaftHost {
      * to the empty state before it returns, because a replica that is added again may apply from index 1.
      */
     void onRemoved();
+
+    /** Reports that this replica no longer waits for a voter that is down, because its witness has answered. */
+    default void onRecoveringFromWitness() {}
 }

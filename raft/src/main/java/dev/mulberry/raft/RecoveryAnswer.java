@@ -1,10 +1,17 @@
 package dev.mulberry.raft;
 
-/** What a replica reports about itself to one that recovers. See {@link RecoveryState} for the flags. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica reports about itself to one that recovers. See {@link RecoveryState} for the flags.
+ *
+ * @param witnessedPosition if the sender is the recovering replica's witness, covers all that the latter acknowledged
+ */
 record RecoveryAnswer(
         long term,
         long incarnation,
         SnapshotMetadata durablePrefix,
         boolean recovered,
         boolean logLost,
-        boolean rollbackPossible) {}
+        boolean rollbackPossible,
+        @Nullable EntryId witnessedPosition) {}

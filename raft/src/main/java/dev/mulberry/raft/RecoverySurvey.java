@@ -23,6 +23,8 @@ import java.util.Set;
  *       moment at which its sender was the one that was rolled back.
  * </ul>
  *
+ * <p>Failing both, the answer of this replica's witness suffices in a group of three. See {@link WitnessRegistration}.
+ *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
  *
  * <p>A round never times out: an answer is valid however late it is, and a site that restarts as a whole is at its slowest.
@@ -35,6 +37,10 @@ final class RecoverySurvey {
     private static final int ATTESTATION_TIMEOUT_COUNT = 4;
 
     private final ReplicaState state;
+
+    /** The answers of all voters are preferred until then, because they give the lowest floor. */
+    private final long witnessDeadlineNanos;
+
     private final Set<Integer> askedNodeIds = new HashSet<>();
     private Map<Integer, RecoveryAnswer> answers = new HashMap<>();
     private Map<Integer, RecoveryAnswer> previousAnswers = Map.of();
@@ -48,6 +54,7 @@ final class RecoverySurvey {
 
     RecoverySurvey(ReplicaState state) {
         this.state = state;
+        witnessDeadlineNanos = state.nowNanos + state.settings.electionTimeoutNanos();
         newestPrefix = state.persistent.describeDurablePrefix();
         startRound();
         evaluateRound();
@@ -111,7 +118,7 @@ final class RecoverySurvey {
     long poll() {
         if (state.nowNanos >= attestationDeadlineNanos && isMember()) {
             completeSurvey();
-        } else if (state.nowNanos >= resendDeadlineNanos) {
+        } else if (!tryCompleteFromWitness() && state.nowNanos >= resendDeadlineNanos) {
             resendDeadlineNanos = state.getNextHeartbeatNanos();
             boolean refreshDue = ++resendCount % RESENDS_PER_REFRESH == 0;
             (refreshDue ? getOtherVoters() : getAwaitedNodeIds()).forEach(this::sendRequest);
@@ -132,7 +139,7 @@ final class RecoverySurvey {
     }
 
     private void sendRequest(int nodeId) {
-        state.outbox.sendRecoveryRequest(nodeId, nonce, isLossAccepted());
+        state.outbox.sendRecoveryRequest(nodeId, nonce, isAttested(), isLossAccepted());
     }
 
     private void evaluateRound() {
@@ -161,12 +168,35 @@ final class RecoverySurvey {
         return previous != null && current != null && previous.incarnation() == current.incarnation();
     }
 
+    /** Keeps waiting if neither this disk nor an answering voter has the witnessed position, because only the third can supply it. */
+    private boolean tryCompleteFromWitness() {
+        if (state.nowNanos < witnessDeadlineNanos
+                || !isVoter()
+                || newestPrefix.configuration().voters().size() != WitnessRegistration.VOTER_COUNT) {
+            return false;
+        }
+        for (RecoveryAnswer answer : getVoterAnswers()) {
+            EntryId witnessedPosition = answer.witnessedPosition();
+            if (witnessedPosition != null && newestPrefix.getPosition().isAtLeast(witnessedPosition)) {
+                getAwaitedNodeIds().forEach(state.liveness::markCrashed);
+                completeSurvey(witnessedPosition);
+                state.host.onRecoveringFromWitness();
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void completeSurvey() {
+        completeSurvey(SnapshotMetadata.EMPTY.getPosition());
+    }
+
+    private void completeSurvey(EntryId minFloor) {
         List<RecoveryAnswer> voterAnswers = getVoterAnswers();
         state.recovery.setFloor(
                 voterAnswers.stream()
                         .map(answer -> answer.durablePrefix().getPosition())
-                        .reduce(SnapshotMetadata.EMPTY.getPosition(), EntryId::max),
+                        .reduce(minFloor, EntryId::max),
                 isVoter());
         state.recovery.setRollbackPossible(
                 isLossAccepted() || voterAnswers.stream().allMatch(RecoveryAnswer::rollbackPossible));

@@ -14,6 +14,9 @@ final class ReplicaState {
     final PersistentState persistent;
     final RecoveryState recovery;
     final RestartFence fence;
+    final PeerLiveness liveness = new PeerLiveness(this);
+    final WitnessRegistration registration = new WitnessRegistration(this);
+    final WitnessRegistry registry = new WitnessRegistry(this);
     final Outbox outbox;
 
     /** The monotonic time of the call in progress. */
@@ -94,6 +97,7 @@ final class ReplicaState {
     }
 
     long poll() {
+        registry.removeObsoleteRegistrations();
         if (role instanceof Leader leader) {
             leader.advanceCommitIndex();
         }
@@ -106,6 +110,7 @@ final class ReplicaState {
             polledRole = role;
             deadlineNanos = polledRole.poll();
         } while (!role.equals(polledRole));
+        deadlineNanos = Math.min(deadlineNanos, registration.poll());
         if (!persistent.writeChanges()) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
         }

@@ -3,6 +3,8 @@ package dev.mulberry.raft;
 import static dev.mulberry.raft.TestCluster.MILLISECOND;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,35 +44,47 @@ final class FaultSchedule {
         SNAPSHOT,
         PREFERENCE,
         TRANSFER,
-        MEMBERSHIP
+        MEMBERSHIP,
+        SHUTDOWN,
+        START_ONE,
+        ISOLATION_OF_ONE
     }
 
     private static final int STEP_COUNT = 120;
+    private static final List<Action> WITNESS_ACTIONS = List.of(
+            Action.SHUTDOWN, Action.START_ONE, Action.START_ONE, Action.ISOLATION_OF_ONE, Action.OLD_DISK, Action.HEAL);
 
     final TestCluster cluster;
     private final SplittableRandom random;
+    private final boolean witnessed;
     private final int voterCount;
     private final List<Action> actions = new ArrayList<>(List.of(Action.START, Action.START, Action.HEAL, Action.HEAL));
     private final Map<Integer, List<TestDisk>> backupsByNodeId = new HashMap<>();
     private final Set<TestNode> rolledBackNodes = new HashSet<>();
 
-    FaultSchedule(long seed) {
+    /** @param witnessed whether to keep one of three voters down for long, so that the other two register with each other */
+    FaultSchedule(long seed, boolean witnessed) {
+        this.witnessed = witnessed;
         random = new SplittableRandom(seed);
-        voterCount = pickElement(List.of(1, 3, 3, 3, 5, 5, 5));
+        voterCount = witnessed ? 3 : pickElement(List.of(1, 3, 3, 3, 5, 5, 5));
         RaftSettings settings = RaftSettings.DEFAULTS.divideSizes(pickElement(List.of(64, 1024, 8192)));
         cluster = new TestCluster(random.nextLong(), settings, voterCount, voterCount + random.nextInt(3));
         cluster.jitterNanos = pickElement(List.of(0, 1, 20)) * MILLISECOND;
         cluster.maxSyncNanos = pickElement(List.of(1, 5, 40)) * MILLISECOND;
-        for (Action action : Action.values()) {
+        for (Action action : EnumSet.range(Action.KILL, Action.MEMBERSHIP)) {
             for (int weight = pickElement(List.of(0, 0, 1, 1, 3)); weight > 0; weight--) {
                 actions.add(action);
             }
+        }
+        if (witnessed) {
+            actions.removeIf(action -> action == Action.START || action == Action.SITE_POWER_CUT);
+            Collections.nCopies(4, WITNESS_ACTIONS).forEach(actions::addAll);
         }
         cluster.nodes.forEach(this::saveBackup);
     }
 
     void run() {
-        int maxGapMillis = pickElement(List.of(3, 30, 100));
+        int maxGapMillis = pickElement(witnessed ? List.of(100, 400, 800) : List.of(3, 30, 100));
         for (int step = 0; step < STEP_COUNT; step++) {
             for (int burst = 0; burst < 3; burst++) {
                 cluster.runForMillis(random.nextInt(maxGapMillis));
@@ -107,6 +121,17 @@ final class FaultSchedule {
             case PREFERENCE -> node.schedule(0, () -> node.group.setPreferNotToLead(random.nextBoolean()));
             case TRANSFER -> callLeaders(action, group -> group.transferLeadership(node.nodeId));
             case MEMBERSHIP -> callLeaders(action, this::changeMembers);
+            case SHUTDOWN -> node.shutDown();
+            case START_ONE ->
+                cluster.nodes.stream()
+                        .filter(each -> !each.isRunning() && random.nextInt(4) > 0)
+                        .findFirst()
+                        .ifPresent(TestNode::start);
+            case ISOLATION_OF_ONE -> {
+                cluster.healNetwork();
+                cluster.isolate(node.nodeId);
+                cluster.resetConnections(node.nodeId);
+            }
         }
     }
 

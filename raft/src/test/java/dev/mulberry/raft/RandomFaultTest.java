@@ -16,7 +16,7 @@ class RandomFaultTest {
 
     @Test
     void staysSafeUnderFaultsAndConvergesAfterTheHeal() {
-        Map<String, Long> eventCounts = runSeeds(FIRST_SEED, SEED_COUNT, _ -> {});
+        Map<String, Long> eventCounts = runSeeds(FIRST_SEED, SEED_COUNT, /* witnessed= */ false, _ -> {});
 
         if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
             assertThat(eventCounts)
@@ -29,16 +29,31 @@ class RandomFaultTest {
     }
 
     @Test
+    void staysSafeWhileReplicasRecoverFromWitnesses() {
+        int seedCount = Math.ceilDiv(SEED_COUNT, 4);
+        Map<String, Long> eventCounts = runSeeds(FIRST_SEED, seedCount, /* witnessed= */ true, _ -> {});
+
+        if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+            assertThat(eventCounts.get("witnessed recovery")).isGreaterThan(seedCount);
+        }
+        if (SEED_COUNT > DEFAULT_SEED_COUNT) {
+            System.out.println(eventCounts);
+        }
+    }
+
+    @Test
     void catchesAnAcknowledgementBeforeTheSync() {
-        assertThatThrownBy(() -> runSeeds(0, DEFAULT_SEED_COUNT, node -> node.syncSkipped = true))
+        assertThatThrownBy(
+                        () -> runSeeds(0, DEFAULT_SEED_COUNT, /* witnessed= */ false, node -> node.syncSkipped = true))
                 .rootCause()
                 .hasMessageFindingMatch("committed entry lost|second leader");
     }
 
-    private static Map<String, Long> runSeeds(long firstSeed, int seedCount, Consumer<TestNode> prepareNode) {
+    private static Map<String, Long> runSeeds(
+            long firstSeed, int seedCount, boolean witnessed, Consumer<TestNode> prepareNode) {
         Map<String, Long> eventCounts = new TreeMap<>();
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            FaultSchedule schedule = new FaultSchedule(seed);
+            FaultSchedule schedule = new FaultSchedule(seed, witnessed);
             schedule.cluster.nodes.forEach(prepareNode);
             try {
                 schedule.run();

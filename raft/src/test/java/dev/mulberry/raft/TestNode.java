@@ -80,6 +80,13 @@ final class TestNode implements RaftHost {
         cluster.resetConnections(nodeId);
     }
 
+    void shutDown() {
+        if (isRunning()) {
+            group.shutDown();
+            kill();
+        }
+    }
+
     void restartOn(TestDisk newDisk) {
         cutPower();
         disk = newDisk;
@@ -166,6 +173,11 @@ final class TestNode implements RaftHost {
     public void onRemoved() {
         cluster.countEvent("log dropped");
         commands.clear();
+    }
+
+    @Override
+    public void onRecoveringFromWitness() {
+        cluster.countEvent("witnessed recovery");
     }
 
     private void writeSnapshot(Snapshot snapshot, Runnable completion) {

@@ -5,6 +5,7 @@ import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -120,7 +121,7 @@ public final class ServerProcess {
             NodeServer server = startServer(new ServerEnvironment(
                     timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverLeaderships(server.getNode()), "shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
             Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
                     .start(Posix.withBackgroundPriority(() -> warmUp(server, timeSource)));
@@ -198,6 +199,16 @@ public final class ServerProcess {
             LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());
         }
         readiness = current;
+    }
+
+    private static void shutDownNode(Node node) {
+        handOverLeaderships(node);
+        node.getContext().beginShutdown();
+        try {
+            Thread.sleep(ReplicaHost.SHUTDOWN_DELAY);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private static void handOverLeaderships(Node node) {

@@ -106,7 +106,8 @@ class NodeLifecycleTest {
 
     @Test
     void refusesToAttestAnEmptyDiskUnlessTheLossIsAccepted() {
-        simulation.getNode("a1").kill();
+        // After a kill, a3 would become the witness of a2, which would then need no attestation.
+        simulation.getNode("a1").cutPower();
         simulation.runFor(SEVERAL_ELECTION_TIMEOUTS);
         workload.stop();
         simulation.runFor(SEVERAL_ELECTION_TIMEOUTS);

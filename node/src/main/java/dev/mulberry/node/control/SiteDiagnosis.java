@@ -90,7 +90,7 @@ final class SiteDiagnosis {
         return Optional.of(
                 switch (replica.waitReason()) {
                     case RECOVERY_ANSWERS ->
-                        "restarted and wait for " + String.join(" and ", replica.awaitedNodes())
+                        "wait for " + String.join(" and ", replica.awaitedNodes())
                                 + ". Start the missing nodes."
                                 + (replica.logLost()
                                         ? ""

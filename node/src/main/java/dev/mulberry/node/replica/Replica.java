@@ -243,6 +243,9 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     void runMaintenance(boolean nodeHealthy) {
+        if (node.isShuttingDown()) {
+            raftGroup.shutDown();
+        }
         boolean fit = nodeHealthy && history.isComplete() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
             fitToLead = fit;
@@ -398,6 +401,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         @Override
         public void onRemoved() {
             discardState();
+        }
+
+        @Override
+        public void onRecoveringFromWitness() {
+            incrementCounter("witnessed_recoveries");
         }
     }
 }

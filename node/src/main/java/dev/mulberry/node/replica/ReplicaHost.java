@@ -14,6 +14,7 @@ import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.storage.wal.WalAppender;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,9 @@ public final class ReplicaHost implements Loop {
 
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
+
+    /** The time after {@link NodeContext#beginShutdown} within which a responsive loop sends its last Raft messages. */
+    public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
 
     /** Each handover costs the new leader its unapplied entries and every gateway a new subscription, so they are spaced. */
     private static final int DRAINED_REPLICAS_PER_TICK = 2;
@@ -166,7 +170,10 @@ public final class ReplicaHost implements Loop {
                 replicas.stream().anyMatch(replica -> replica.getRaftGroup().getLeaderId() == nodeId);
         if (isFollowed) {
             node.getCounters().getCounter("leaders_suspected").increment();
-            onPeerDisconnected(nodeId);
+            for (Replica replica : replicas) {
+                replica.getRaftGroup().onPeerSuspected(nodeId, getNowNanos());
+                replica.requestPoll();
+            }
         }
         return isFollowed;
     }

@@ -28,6 +28,7 @@ public final class NodeContext {
     private volatile long catchUpEndNanos;
     private volatile boolean draining;
     private volatile boolean warmingUp;
+    private volatile boolean shuttingDown;
 
     public NodeContext(
             int nodeId, Topology topology, NodeSettings settings, ClockGuard clockGuard, ReferenceData referenceData) {
@@ -151,5 +152,14 @@ public final class NodeContext {
 
     public void setDraining(boolean draining) {
         this.draining = draining;
+    }
+
+    public boolean isShuttingDown() {
+        return shuttingDown;
+    }
+
+    /** Stops this node's replicas for good, shortly before its process exits. */
+    public void beginShutdown() {
+        shuttingDown = true;
     }
 }

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.runtime;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.Shard;
@@ -121,6 +122,19 @@ public final class SimulatedNode {
             terminateProcess("process.killed");
             List.copyOf(killed.getClientLinks()).forEach(ClientLink::reset);
             cluster.sendResets(this);
+        }
+    }
+
+    /** Stops the replicas as a clean exit does, without a handover, and kills the process a little later. */
+    public void shutDown() {
+        NodeProcess stopping = process;
+        if (stopping != null) {
+            stopping.getNode().getContext().beginShutdown();
+            cluster.getScheduler().schedule(ReplicaHost.SHUTDOWN_DELAY, () -> {
+                if (stopping.equals(process)) {
+                    kill();
+                }
+            });
         }
     }
 

@@ -17,6 +17,7 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
     List<FaultKind> listKinds() {
         return List.of(
                 new FaultKind("kill", () -> stopNodes(List.of(choices.chooseNode()), SimulatedNode::kill)),
+                new FaultKind("shutdown", () -> shutDownNode(choices.chooseNode())),
                 new FaultKind("power_loss", () -> stopNodes(List.of(choices.chooseNode()), SimulatedNode::cutPower)),
                 new FaultKind(
                         "site_power_loss",
@@ -29,6 +30,14 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 new FaultKind("site_power_loss_during_sync", this::interruptSlowSyncs),
                 new FaultKind("pause", () -> choices.chooseNode().pause()),
                 new FaultKind("loop_count_change", this::changeLoopCounts));
+    }
+
+    private static Fault shutDownNode(SimulatedNode node) {
+        node.shutDown();
+        return () -> {
+            node.kill();
+            node.start();
+        };
     }
 
     private Fault stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {

@@ -181,6 +181,37 @@ class ReplicationScenarioTest extends Scenario {
         assertFilledQuantity(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a1", "a2"})
+    void nodeOnAnEmptyDiskRecoversFromItsWitnessWhileTheThirdIsDown(String restartedName) {
+        SimulatedClient trader = openMarket(ClusterSettings.DEFAULT);
+        getNode("a3").kill();
+        runForMillis(1000);
+        assertThat(buy(trader, 10)).isEqualTo(10);
+
+        restartOnDisk(getNode(restartedName), new MemoryFileSystem());
+        runForMillis(SEVERAL_ELECTIONS_MILLIS);
+
+        assertThat(buy(trader, 5)).isEqualTo(5);
+        assertThat(readQuota("a").filled()).isEqualTo(15);
+    }
+
+    @Test
+    void cleanRestartIsWitnessedJustAfterTheThirdNodeLostPower() {
+        SimulatedClient trader = openMarket(ClusterSettings.DEFAULT);
+        getNode("a3").cutPower();
+        assertThat(buy(trader, 10)).isEqualTo(10);
+        runForMillis(100);
+
+        getNode("a1").shutDown();
+        runForMillis(1000);
+        getNode("a1").start();
+        runForMillis(SEVERAL_ELECTIONS_MILLIS);
+
+        assertThat(buy(trader, 5)).isEqualTo(5);
+        assertThat(getCounter("a1", "witnessed_recoveries")).isPositive();
+    }
+
     @Test
     void everyNodeIsReadyAsSoonAsAPlannedHandoverHasEnded() {
         openMarket(ClusterSettings.DEFAULT);

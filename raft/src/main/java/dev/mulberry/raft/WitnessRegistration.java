@@ -1,0 +1,165 @@
+package dev.mulberry.raft;
+
+import static dev.mulberry.raft.RaftGroup.NO_NODE;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A replica's promise to one other voter of a group of three, its <em>witness</em>, to join no quorum without it. The witness
+ * then knows of every vote and commit in which this replica had a part, so the next incarnation can recover from the witness
+ * alone, on any disk. See {@link WitnessRegistry}, models/witness.pml and journal/restart-rule.md.
+ *
+ * <p>A leader and its follower register with each other while the third voter is down, and any replica registers when it shuts
+ * down. There is one witness at a time, because a second would not learn of a recovery from the first. The promise holds
+ * until the witness has confirmed its revocation.
+ */
+final class WitnessRegistration {
+    static final int VOTER_COUNT = 3;
+
+    private final ReplicaState state;
+    private int witnessId = NO_NODE;
+    private int excludedId = NO_NODE;
+    private boolean revoking;
+    private long revocationNonce;
+
+    /** An operator has declared the witness lost, so the promise no longer restricts this replica. */
+    private boolean overridden;
+
+    private long nextSendNanos;
+    private long leaderNonce;
+
+    WitnessRegistration(ReplicaState state) {
+        this.state = state;
+    }
+
+    int getWitnessId() {
+        return witnessId;
+    }
+
+    /** Returns whether another replica is being ignored until the witness confirms the revocation. */
+    boolean isAwaitingWitness() {
+        return revoking && !overridden;
+    }
+
+    /** Returns whether {@code senderId} may get a vote or an acknowledgement. If not, starts the revocation. */
+    boolean admitRequest(int senderId) {
+        if (witnessId == NO_NODE || senderId == witnessId) {
+            return true;
+        }
+        startRevocation();
+        return overridden;
+    }
+
+    /** Returns whether a response from {@code senderId} may count toward a quorum. If not, starts the revocation. */
+    boolean admitResponse(int senderId) {
+        return senderId != excludedId || admitRequest(senderId);
+    }
+
+    void onRecoveryRequest(int senderId, boolean attested) {
+        if (senderId == excludedId) {
+            startRevocation();
+            overridden |= attested;
+        }
+    }
+
+    void onRecoveryResponse(int senderId, long nonce) {
+        if (revoking && senderId == witnessId && nonce == revocationNonce) {
+            witnessId = NO_NODE;
+            excludedId = NO_NODE;
+            revoking = false;
+            overridden = false;
+        }
+    }
+
+    void onAttestation() {
+        overridden = revoking;
+    }
+
+    /** Registers with the leader while {@code leaderRegistered}, unless this follower still hears the third voter. */
+    void onAppend(int leaderId, long nonce, boolean leaderRegistered) {
+        leaderNonce = nonce;
+        if (!leaderRegistered) {
+            startRevocation();
+        } else if (canRegister()
+                && state.log.getConfiguration().isVoter(leaderId)
+                && state.liveness.isSilent(findThirdVoter(leaderId))) {
+            registerWith(leaderId);
+        }
+    }
+
+    /** Reports to a leader that the voter {@code nodeId} is down. */
+    void onVoterDown(int nodeId) {
+        if (canRegister()) {
+            registerWith(findThirdVoter(nodeId));
+            // The excluded voter may have acknowledged entries that this replica has yet to sync.
+            state.fence.renewNonce();
+            state.getRole().onNonceRenewed();
+        }
+    }
+
+    /** Registers, if need be with the voter that was heard last. The replica must neither send nor count anything afterwards. */
+    void onShutdown() {
+        if (canRegister()) {
+            registerWith(state.log.getConfiguration().getOtherVoters(state.nodeId).stream()
+                    .max(Comparator.comparingLong(state.liveness::getHeardNanos))
+                    .orElseThrow());
+        }
+        if (witnessId != NO_NODE && hasRegisteredVoters() && state.recovery.isRecovered()) {
+            state.outbox.sendRegistration(witnessId, leaderNonce);
+        }
+    }
+
+    /** Repeats the registration or its revocation, because either can be lost and a witness that restarts forgets it. */
+    long poll() {
+        if (witnessId == NO_NODE) {
+            return RaftGroup.NO_DEADLINE;
+        }
+        if (state.nowNanos >= nextSendNanos) {
+            nextSendNanos = state.getNextHeartbeatNanos();
+            revoking |= !hasRegisteredVoters();
+            if (revoking) {
+                state.outbox.sendRecoveryRequest(
+                        witnessId, revocationNonce, /* attested= */ false, /* lossAccepted= */ false);
+            } else {
+                state.outbox.sendRegistration(witnessId, leaderNonce);
+            }
+        }
+        return nextSendNanos;
+    }
+
+    private void startRevocation() {
+        if (witnessId != NO_NODE && !revoking) {
+            revoking = true;
+            nextSendNanos = state.nowNanos;
+        }
+    }
+
+    private boolean canRegister() {
+        return witnessId == NO_NODE && isOneOfThreeVoters() && state.recovery.isRecovered();
+    }
+
+    private boolean hasRegisteredVoters() {
+        Configuration configuration = state.log.getConfiguration();
+        return isOneOfThreeVoters() && configuration.isVoter(witnessId) && configuration.isVoter(excludedId);
+    }
+
+    private boolean isOneOfThreeVoters() {
+        Configuration configuration = state.log.getConfiguration();
+        return configuration.voters().size() == VOTER_COUNT
+                && configuration.isVoter(state.nodeId)
+                && state.log.isConfigurationCommitted();
+    }
+
+    private void registerWith(int nodeId) {
+        witnessId = nodeId;
+        excludedId = findThirdVoter(nodeId);
+        revocationNonce = state.random.nextLong();
+        nextSendNanos = state.nowNanos;
+    }
+
+    private int findThirdVoter(int secondVoterId) {
+        List<Integer> otherVoters = state.log.getConfiguration().getOtherVoters(state.nodeId);
+        return otherVoters.get(otherVoters.getFirst() == secondVoterId ? 1 : 0);
+    }
+}
