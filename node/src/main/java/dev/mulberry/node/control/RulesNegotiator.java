@@ -7,11 +7,13 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.PeriodicService;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.FileSystem;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
@@ -73,7 +75,17 @@ public final class RulesNegotiator implements PeriodicService {
                         .orElse(0)));
         for (int nodeId : nodeIds) {
             var _ = control.callNode(nodeId, SURVEY_INTERVAL, ACTIVE_VERSION_COMMAND)
-                    .thenAccept(version -> raiseVersion(Integer.parseInt(version)));
+                    .thenAccept(version -> raiseVersion(Integer.parseInt(version)))
+                    .whenComplete((_, failure) -> recordAnswer(nodeId, failure));
+        }
+    }
+
+    private void recordAnswer(int nodeId, @Nullable Throwable failure) {
+        boolean answered = failure == null
+                || (failure.getCause() instanceof CommandException refusal
+                        && refusal.getReason() == Reason.UNKNOWN_COMMAND);
+        if (answered && NodeId.getSite(nodeId) != node.getSite()) {
+            node.markRulesVersionReported();
         }
     }
 

@@ -23,6 +23,7 @@ public final class NodeContext {
     private volatile ReferenceData referenceData;
     private volatile int siteIncarnation;
     private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
+    private volatile boolean rulesVersionReported;
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
     private volatile long catchUpEndNanos;
@@ -64,6 +65,16 @@ public final class NodeContext {
     /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */
     public int getSiteRulesVersion() {
         return siteRulesVersion;
+    }
+
+    /** Returns false while the other sites may be under newer rules than {@link #getSiteRulesVersion} says. */
+    public boolean isRulesVersionKnown() {
+        return rulesVersionReported || siteRulesVersion == EntryWriter.MAX_RULES_VERSION;
+    }
+
+    /** Records that a node of another site has stated its rules version, or is of a release that cannot. */
+    public void markRulesVersionReported() {
+        rulesVersionReported = true;
     }
 
     /** Only the control loop calls it. */

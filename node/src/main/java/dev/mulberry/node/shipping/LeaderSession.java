@@ -80,7 +80,7 @@ final class LeaderSession {
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
-        if (membership.isIncarnationLogged()) {
+        if (membership.mayImport()) {
             importer.onEventBatch(sourceSite, batch, events);
             recordConfirmation(batch.importedPosition());
         }

@@ -45,6 +45,12 @@ final class SiteMembership {
         return shard.getEngine().isAdmitted(localSite, node.getSiteIncarnation());
     }
 
+    /** A replacement must not read its predecessor's requests, or run their repeats, under older rules than they ran under. */
+    boolean mayImport() {
+        NodeContext node = shard.getNodeContext();
+        return isIncarnationLogged() && (node.getSiteIncarnation() == 0 || node.isRulesVersionKnown());
+    }
+
     void proposeIncarnation() {
         proposeCommand(commands.writeJoinSite(localSite, shard.getNodeContext().getSiteIncarnation()));
     }

@@ -223,6 +223,7 @@ final class FakeShard extends InMemoryLeader {
                 guard,
                 sites.referenceData);
         node.setSiteIncarnation(sites.incarnations[site]);
+        node.markRulesVersionReported();
         service = new ShippingService(this, statusTable);
         requestPoll();
     }
