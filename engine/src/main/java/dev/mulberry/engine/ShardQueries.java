@@ -140,7 +140,8 @@ final class ShardQueries {
     }
 
     private PostingState getState(int posting) {
-        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED | Postings.FLAG_WITHDRAWN)
+                || state.withdrawals().coversPosting(posting)) {
             return PostingState.CANCEL_PENDING;
         }
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -148,6 +149,9 @@ class WithdrawalTest extends ThreeSiteFixture {
         postOffers(site, LARGE_ROW_COUNT);
         site.commit(withdrawal.applyAsInt(site.commands));
         site.restartFromSnapshot();
+        assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, LARGE_ROW_COUNT))
+                .extracting(PostingQuota::state)
+                .containsOnly(PostingState.CANCEL_PENDING);
         site.buy(HUGE_ID, TimeInForce.FOK, 2);
         site.buy(HUGE_ID + 1, TimeInForce.DAY, 5);
         assertThat(site.engine.getPostingCount()).isPositive();
