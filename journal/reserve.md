@@ -64,7 +64,7 @@ about 2,250 events without a reserve. Price is cents per lot against the central
 
 70 is the smallest value tried that keeps 65% reclaimable, and it costs about half a point of local fills and 8% more
 events. Refusals hardly change. A block market pays more: local fills on `blocks` fall from 25% to 2%, because almost
-every block exceeds what is left in the share. Such a venue should set 0 if it values that round trip above recovery.
+every block exceeds what is left in the share. [Such books](block-books.md) are now parked less.
 
 The first parking rule kept the best-priced 30% of a book. We replaced it, without measuring it, by an equal quantity of
 every posting: there is one reprice per three orders, so the best price would often have been wholly parked.

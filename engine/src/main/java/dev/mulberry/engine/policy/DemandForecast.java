@@ -123,7 +123,7 @@ final class DemandForecast {
         return Math.max(WINDOW_NANOS, getValue(book, ELAPSED_NANOS) + getNanosSinceLastOrder(book));
     }
 
-    private double getOrderCount(int book) {
+    double getOrderCount(int book) {
         return getOrderCount(book, 0) + getOrderCount(book, 1) + getOrderCount(book, 2);
     }
 

@@ -15,7 +15,9 @@ public enum ForecastFeature {
     /** Queue short orders and request quota from peers. */
     GATHERING(1 << 5),
     /** After refusing an order, fetch quota for the next ones. */
-    PREFETCH(1 << 6);
+    PREFETCH(1 << 6),
+    /** In a book that trades in blocks, keep a new posting whole, and park no holding that could fill a block. */
+    BLOCKS(1 << 7);
 
     private final int bit;
 

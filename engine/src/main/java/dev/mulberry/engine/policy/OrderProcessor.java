@@ -44,7 +44,8 @@ public final class OrderProcessor {
         Matcher matcher = new Matcher(state, log, search, this::onLocalFill);
         QuotaRequester quotaRequester = new QuotaRequester(state, log, orders, policies, mover, search);
         quotaGranter = new QuotaGranter(state, orders, policies, quotaRequester, mover, search);
-        reserveAllocator = new ReserveAllocator(state, orders, policies.getForecast(), mover);
+        reserveAllocator =
+                new ReserveAllocator(state, orders, policies.getForecast(), policies.getBlockDetector(), mover);
         PriceProtection protection = new PriceProtection(state, policies, mover, search, matcher);
         executor = new OrderExecutor(state, log, orders, matcher, quotaRequester, mover, search, protection);
         reviewer = new BookReviewer(state, orders, executor);
@@ -60,7 +61,7 @@ public final class OrderProcessor {
     /** Runs a new, valid order. */
     public void submitOrder(Order order) {
         if (state.settings().siteCount() > 1) {
-            policies.getForecast().recordOrder(order.getBook(), state.getLocalSite(), order.getRemaining());
+            recordOrder(order.getBook(), state.getLocalSite(), order.getRemaining());
         }
         if (state.hasRowBudget()) {
             executor.submitOrder(order);
@@ -143,12 +144,14 @@ public final class OrderProcessor {
         int book = filledBook != NO_ROW
                 ? filledBook
                 : state.books().findOrCreate(firstEvent.getInstrumentId(), Books.getOppositeSide(firstEvent.getSide()));
-        policies.getForecast()
-                .recordOrder(
-                        book,
-                        site,
-                        firstEvent.get(EventField.FILLED_QUANTITY) + firstEvent.get(EventField.REMAINING_QUANTITY));
+        recordOrder(
+                book, site, firstEvent.get(EventField.FILLED_QUANTITY) + firstEvent.get(EventField.REMAINING_QUANTITY));
         policies.getCurrent().onRemoteOrder(book, site);
+    }
+
+    private void recordOrder(int book, int site, long quantity) {
+        policies.getForecast().recordOrder(book, site, quantity);
+        reserveAllocator.onOrder(book, quantity);
     }
 
     private void reviewBook(int book) {

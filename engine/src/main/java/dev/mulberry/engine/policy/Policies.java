@@ -12,11 +12,13 @@ import dev.mulberry.engine.site.Sites;
 public final class Policies {
     private final DemandForecast forecast;
     private final ForecastPolicy forecastPolicy;
+    private final BlockDetector blockDetector;
     private final ShardState state;
 
     public Policies(ShardState state, WaitingOrders orders, QuotaMover mover) {
         this.state = state;
         forecast = new DemandForecast(state);
+        blockDetector = new BlockDetector(state, forecast);
         forecastPolicy = new ForecastPolicy(state, orders, forecast, mover);
     }
 
@@ -27,6 +29,10 @@ public final class Policies {
             case BATCHED -> BaselinePolicy.BATCHED;
             default -> forecastPolicy;
         };
+    }
+
+    BlockDetector getBlockDetector() {
+        return blockDetector;
     }
 
     DemandForecast getForecast() {
@@ -47,6 +53,10 @@ public final class Policies {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             unassignedWeight += Sites.contains(sites, site) ? policy.getSplitWeight(book, site) : 0;
         }
+        if (blockDetector.expectsBlocks(book, unassigned)) {
+            posted.set(EventField.getQuantityField(findLeastSuppliedSite(book, sites, unassigned)), unassigned);
+            return;
+        }
         for (int distance = 1; distance < MAX_SITE_COUNT; distance++) {
             int site = (home + distance) % MAX_SITE_COUNT;
             if (Sites.contains(sites, site)) {
@@ -62,5 +72,21 @@ public final class Policies {
             }
         }
         posted.set(EventField.getQuantityField(home), unassigned);
+    }
+
+    /** Returns the site whose holding would be lowest for its demand if it got {@code quantity}, and the home among equals. */
+    private int findLeastSuppliedSite(int book, int sites, long quantity) {
+        int bestSite = state.getLocalSite();
+        double bestSupply = Double.MAX_VALUE;
+        for (int distance = 0; distance < MAX_SITE_COUNT; distance++) {
+            int site = (state.getLocalSite() + distance) % MAX_SITE_COUNT;
+            double supply = (state.postings().getTrees().getTotal(book, site) + quantity)
+                    / forecastPolicy.getSplitWeight(book, site);
+            if (Sites.contains(sites, site) && supply < bestSupply) {
+                bestSite = site;
+                bestSupply = supply;
+            }
+        }
+        return bestSite;
     }
 }

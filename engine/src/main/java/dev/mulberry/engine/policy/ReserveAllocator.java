@@ -7,6 +7,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
@@ -39,6 +40,7 @@ final class ReserveAllocator {
     private final Escrow escrow;
     private final WaitingOrders orders;
     private final DemandForecast forecast;
+    private final BlockDetector blockDetector;
     private final QuotaMover mover;
     private final int localSite;
 
@@ -48,7 +50,18 @@ final class ReserveAllocator {
     private final RowQueue reviewQueue;
     private final Scalar nextReviewNanos;
 
-    ReserveAllocator(ShardState state, WaitingOrders orders, DemandForecast forecast, QuotaMover mover) {
+    /** Visits every book after the shard has begun or ceased to assume blocks. */
+    private final RowScan blockScan;
+
+    ReserveAllocator(
+            ShardState state,
+            WaitingOrders orders,
+            DemandForecast forecast,
+            BlockDetector blockDetector,
+            QuotaMover mover) {
+        this.blockDetector = blockDetector;
+        blockScan = new RowScan(
+                state.store(), "reserveAllocator.blockScan", state.books().getRows());
         this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
@@ -89,15 +102,31 @@ final class ReserveAllocator {
         }
     }
 
+    void onOrder(int book, long quantity) {
+        if (blockDetector.recordOrder(book, quantity)) {
+            blockScan.restart();
+        }
+    }
+
     long getNextReviewNanos() {
-        return nextReviewNanos.get();
+        return blockScan.isActive() ? 0 : nextReviewNanos.get();
     }
 
     /** Reviews the book that is due first. It is reviewed again while falling demand could free enough to park. */
     void reviewNextBook() {
+        if (blockScan.isActive()) {
+            int scannedBook = blockScan.takeNextRow();
+            if (!releaseIfBlock(scannedBook)) {
+                scheduleReview(scannedBook);
+            }
+            return;
+        }
         int book = (int) reviewQueue.removeHead();
         reviewNanos.set(book, 0, 0);
         updateNextReview();
+        if (releaseIfBlock(book)) {
+            return;
+        }
         long holding = trees.getTotal(book, localSite);
         long minSurplus = (long) (holding * MIN_SURPLUS_FRACTION);
         long idleShare = (long) (holding * getKeptFraction());
@@ -109,6 +138,21 @@ final class ReserveAllocator {
         if (tradable - demand <= minSurplus || orders.hasOrderWithTimer(book) || parkSurplus(book, demand, idleShare)) {
             scheduleReview(book);
         }
+    }
+
+    /** Releases the book's reserve if this site could then fill a block, and returns whether it could. */
+    private boolean releaseIfBlock(int book) {
+        if (!blockDetector.holdsBlock(book)) {
+            return false;
+        }
+        int posting = trees.findFirstWeighted(book, localSite);
+        for (int count = 0; posting != Table.NO_ROW && count < MAX_POSTINGS_PER_REVIEW; count++) {
+            state.budget().spendRows(1);
+            mover.releaseReserve(posting, localSite, Long.MAX_VALUE);
+            posting = trees.findNextWeighted(posting, localSite);
+        }
+        mover.flush();
+        return true;
     }
 
     /** Parks from the worst price up to the best {@code demand}, and returns whether it parked anything. */

@@ -27,6 +27,17 @@ class RebalancingTest {
     }
 
     @Test
+    void blocksFillLocallyAsOftenAsWithoutAReserve() {
+        CentralOutcome blocks = new CentralOutcome(new Workload(
+                WorkloadKind.BLOCKS, 1000, Duration.ofSeconds(15), 1, Population.create(MAX_SITE_COUNT, 300, 6000)));
+
+        ReplayTotals totals = ReplayTotals.replayWorkload(blocks, PolicySettings.DEFAULT);
+
+        assertThat(totals.getLocalFillRatio()).isGreaterThan(0.25);
+        assertThat(totals.getReclaimableRatio()).isGreaterThan(0.1);
+    }
+
+    @Test
     void naivePolicyCausesATransferStormWhenQuotaIsScarce() {
         ReplayTotals totals = ReplayTotals.replayWorkload(
                 createOutcome(WorkloadKind.SCARCE), new PolicySettings(PolicyKind.NAIVE, 0, 0, 1));
