@@ -57,4 +57,4 @@ seen the original run's events. A push now skips such a posting.
 
 Prefetching without any discount cost `scarce` 0.18 points of local fills and 6 transfers per 1,000 orders, for quota that was sold before
 the request arrived. With the discount by demand it cost nothing, but unfillable orders at a peer would keep the refusals going. The
-discount by fills costs 0.01 points and 0.8 transfers.
+discount by fills cost 0.01 points and 0.8 transfers, which the first table includes. A prefetch now subtracts twice that discount, and costs 0.1 transfers.

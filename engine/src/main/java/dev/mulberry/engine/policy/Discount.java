@@ -6,5 +6,7 @@ enum Discount {
     /** What its recent orders asked for. It errs towards not queueing, because those orders may be unfillable. */
     DEMAND,
     /** What it has recently filled. It falls to 0 for quota that the peer does not sell. */
-    FILLS
+    FILLS,
+    /** For a request that no order waits for, which is not worth a transfer if the peer soon sells the quota itself. */
+    DOUBLE_FILLS
 }

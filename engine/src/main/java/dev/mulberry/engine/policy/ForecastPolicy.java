@@ -82,7 +82,8 @@ final class ForecastPolicy implements QuotaPolicy {
                 (long) (getTuning().discountRoundTrips * state.contacts().getRoundTripNanos(site));
         return discount == Discount.DEMAND
                 ? forecast.forecastQuantity(book, site, horizonNanos)
-                : forecast.forecastFills(book, site, horizonNanos);
+                : forecast.forecastFills(
+                        book, site, discount == Discount.DOUBLE_FILLS ? 2 * horizonNanos : horizonNanos);
     }
 
     @Override

@@ -125,7 +125,7 @@ final class QuotaRequester {
             return;
         }
         // A peer's fills say nothing about postings whose minimum its orders do not meet.
-        Discount discount = state.books().hasMinimums(order.getBook()) ? Discount.NONE : Discount.FILLS;
+        Discount discount = state.books().hasMinimums(order.getBook()) ? Discount.NONE : Discount.DOUBLE_FILLS;
         if (planRequest(order, 0, discount, /* awaitsBetterPrice= */ false)) {
             nextPrefetchNanos.set(order.getBook(), 0, nowNanos + state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS);
             enlargePlan();
