@@ -73,43 +73,16 @@ public record Order(
 
     /** Sets the smallest acceptable sum of fills. */
     public Order withMinQuantity(long newMinQuantity) {
-        return new Order(
-                requestId,
-                instrument,
-                side,
-                price,
-                quantity,
-                newMinQuantity,
-                timeInForce,
-                quotaWaitMillis,
-                priceProtectionBps);
+        return withOptions(newMinQuantity, timeInForce, quotaWaitMillis, priceProtectionBps);
     }
 
     public Order withTimeInForce(TimeInForce newTimeInForce) {
-        return new Order(
-                requestId,
-                instrument,
-                side,
-                price,
-                quantity,
-                minQuantity,
-                newTimeInForce,
-                quotaWaitMillis,
-                priceProtectionBps);
+        return withOptions(minQuantity, newTimeInForce, quotaWaitMillis, priceProtectionBps);
     }
 
     /** Sets how long the order may wait for quota from other sites; zero never waits. */
     public Order withQuotaWait(Duration quotaWait) {
-        return new Order(
-                requestId,
-                instrument,
-                side,
-                price,
-                quantity,
-                minQuantity,
-                timeInForce,
-                Math.toIntExact(quotaWait.toMillis()),
-                priceProtectionBps);
+        return withOptions(minQuantity, timeInForce, Math.toIntExact(quotaWait.toMillis()), priceProtectionBps);
     }
 
     /**
@@ -117,15 +90,20 @@ public record Order(
      * Protocol#NO_PRICE_PROTECTION_BPS}.
      */
     public Order withPriceProtectionBps(int newPriceProtectionBps) {
+        return withOptions(minQuantity, timeInForce, quotaWaitMillis, newPriceProtectionBps);
+    }
+
+    private Order withOptions(
+            long newMinQuantity, TimeInForce newTimeInForce, int newWaitMillis, int newProtectionBps) {
         return new Order(
                 requestId,
                 instrument,
                 side,
                 price,
                 quantity,
-                minQuantity,
-                timeInForce,
-                quotaWaitMillis,
-                newPriceProtectionBps);
+                newMinQuantity,
+                newTimeInForce,
+                newWaitMillis,
+                newProtectionBps);
     }
 }

@@ -27,13 +27,14 @@ class RebalancingTest {
     }
 
     @Test
-    void blocksFillLocallyAsOftenAsWithoutAReserve() {
+    void blocksFillLocallyAboutAsOftenAsWithoutAReserve() {
         CentralOutcome blocks = new CentralOutcome(new Workload(
                 WorkloadKind.BLOCKS, 1000, Duration.ofSeconds(15), 1, Population.create(MAX_SITE_COUNT, 300, 6000)));
 
         ReplayTotals totals = ReplayTotals.replayWorkload(blocks, PolicySettings.DEFAULT);
+        ReplayTotals equalShares = ReplayTotals.replayWorkload(blocks, new PolicySettings(PolicyKind.NAIVE, 0, 0, 1));
 
-        assertThat(totals.getLocalFillRatio()).isGreaterThan(0.25);
+        assertThat(totals.getLocalFillRatio()).isGreaterThan(0.95 * equalShares.getLocalFillRatio());
         assertThat(totals.getReclaimableRatio()).isGreaterThan(0.1);
     }
 
