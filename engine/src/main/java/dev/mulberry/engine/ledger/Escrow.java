@@ -252,7 +252,7 @@ public final class Escrow {
     /** Registers a park or release whose outcome is not known. The custodian locks the quantity meanwhile. */
     void beginReserveMove(int posting, int custodian, int recipient, long quantity) {
         lockReserveMove(posting, custodian, recipient, quantity, 1);
-        verifyAndIndex(posting);
+        finishReserveMove(posting, custodian == localSite);
     }
 
     void decideReserveMove(int posting, int custodian, int recipient, long quantity, boolean chosen) {
@@ -263,7 +263,20 @@ public final class Escrow {
         } else if (chosen) {
             moveBalance(posting, RESERVES + custodian, SHARES + recipient, quantity);
         }
-        verifyAndIndex(posting);
+        finishReserveMove(posting, custodian == localSite || (recipient != Reserves.TO_RESERVE && recipient != custodian));
+    }
+
+    /** A move between another site's share and its reserve changes no weight, and so need not load the book. */
+    private void finishReserveMove(int posting, boolean mayChangeWeights) {
+        long[] page = table.getPage(posting);
+        int offset = table.getOffset(posting);
+        if (mayChangeWeights
+                || !isOffered(page, offset, verifyBalances(posting, page, offset + Postings.BALANCES))
+                || postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
+            verifyAndIndex(posting);
+        } else {
+            postings.rematchIfMinimums(posting);
+        }
     }
 
     /** Starts a transition of {@code kind}, which each posting undergoes when it is next used. */

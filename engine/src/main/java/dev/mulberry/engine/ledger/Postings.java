@@ -310,7 +310,7 @@ public final class Postings extends RequestRows {
     }
 
     /** With minimums, less of one posting can make an order fillable too. */
-    private void rematchIfMinimums(int posting) {
+    void rematchIfMinimums(int posting) {
         if (minimumCount.get() > 0 && books.hasMinimums(getBook(posting))) {
             books.markRematchable(getBook(posting));
         }
