@@ -120,7 +120,7 @@ public final class Escrow {
 
     /** Returns whether a park or release of the posting is not yet known to be chosen or void. */
     public boolean hasUndecidedMove(int posting) {
-        return table.getInt(posting, Postings.UNDECIDED_COUNT) > 0;
+        return table.getStoredInt(posting, Postings.UNDECIDED_COUNT) > 0;
     }
 
     public long getTotalShare(int site) {
@@ -149,7 +149,7 @@ public final class Escrow {
 
     /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
     public boolean hasPredecessorBalances(int posting) {
-        return transitions.hasClosure(localSite, table.getInt(posting, Postings.TRANSITION_COUNT));
+        return transitions.hasClosure(localSite, table.getStoredInt(posting, Postings.TRANSITION_COUNT));
     }
 
     /**
@@ -157,7 +157,7 @@ public final class Escrow {
      * {@link #hasPredecessorBalances}.
      */
     public void applyTransitions(int posting) {
-        int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
+        int seenCount = table.getStoredInt(posting, Postings.TRANSITION_COUNT);
         if (seenCount == transitions.getCount()) {
             return;
         }
@@ -268,7 +268,7 @@ public final class Escrow {
 
     /** A move between another site's share and its reserve changes no weight, and so need not load the book. */
     private void finishReserveMove(int posting, boolean mayChangeWeights) {
-        long[] page = table.getPage(posting);
+        long[] page = table.getStoredPage(posting);
         int offset = table.getOffset(posting);
         if (mayChangeWeights
                 || !isOffered(page, offset, verifyBalances(posting, page, offset + Postings.BALANCES))
@@ -323,7 +323,7 @@ public final class Escrow {
 
     /** Checks the equation, computes {@link #weights}, and returns whether the posting is offered. */
     private boolean verifyAndWeigh(int posting) {
-        long[] page = table.getPage(posting);
+        long[] page = table.getStoredPage(posting);
         int offset = table.getOffset(posting);
         int balances = offset + Postings.BALANCES;
         boolean offered = isOffered(page, offset, verifyBalances(posting, page, balances));
@@ -379,7 +379,7 @@ public final class Escrow {
     }
 
     private long getBalance(int posting, int balance) {
-        return table.get(posting, Postings.BALANCES + balance);
+        return table.getStored(posting, Postings.BALANCES + balance);
     }
 
     private long requireNonNegative(int posting, long quantity) {

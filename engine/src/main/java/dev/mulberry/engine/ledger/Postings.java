@@ -159,28 +159,28 @@ public final class Postings extends RequestRows {
     }
 
     public long getMinQuantity(int posting) {
-        return table.get(posting, MIN_QUANTITY);
+        return table.getStored(posting, MIN_QUANTITY);
     }
 
     /** Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes. */
     public int getPostingSite(int posting) {
-        return (table.getInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
+        return (table.getStoredInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
     }
 
     public int getHome(int posting) {
-        return (table.getInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
+        return (table.getStoredInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
     }
 
     public long getLastAmendId(int posting) {
-        return table.get(posting, LAST_AMEND_ID);
+        return table.getStored(posting, LAST_AMEND_ID);
     }
 
     public int getSuspendAfterMillis(int posting) {
-        return table.getInt(posting, SUSPEND_AFTER_MILLIS);
+        return table.getStoredInt(posting, SUSPEND_AFTER_MILLIS);
     }
 
     public boolean hasAnyFlag(int posting, int flags) {
-        return (table.getInt(posting, FLAGS) & flags) != 0;
+        return (table.getStoredInt(posting, FLAGS) & flags) != 0;
     }
 
     /**

@@ -55,6 +55,22 @@ public final class Table {
         return getPage(row)[getOffset(row) + column];
     }
 
+    /**
+     * Like {@link #get}, for a row whose block is not all zeros. It has no branch, so the compiler resolves the row once for
+     * several reads.
+     */
+    public long getStored(int row, int column) {
+        return getStoredPage(row)[getOffset(row) + column];
+    }
+
+    public int getStoredInt(int row, int intColumn) {
+        return Cells.getInt(getStoredPage(row), getOffset(row), intColumn);
+    }
+
+    public long[] getStoredPage(int row) {
+        return pages[row >>> pageShift];
+    }
+
     public void set(int row, int column, long value) {
         getWritablePage(row)[getOffset(row) + column] = value;
     }
@@ -95,13 +111,13 @@ public final class Table {
 
     /** Returns the page of a row, for reading at {@link #getOffset}. */
     public long[] getPage(int row) {
-        long[] page = getStoredPage(row);
+        long[] page = getPageOrEmpty(row);
         return getOffset(row) < page.length ? page : ZERO_PAGE;
     }
 
     /** Returns the page of a row, for writing to the row's block. It is valid until the next write to another block. */
     public long[] getWritablePage(int row) {
-        long[] page = getStoredPage(row);
+        long[] page = getPageOrEmpty(row);
         return (getOffset(row) | captureMask) < page.length ? page : prepareWrite(row);
     }
 
@@ -137,7 +153,7 @@ public final class Table {
 
     /** Zeroes the page of a written row. The memory of up to {@code maxSpareCount} such pages is kept for later ones. */
     void discardPage(int row, int maxSpareCount) {
-        long[] page = getStoredPage(row);
+        long[] page = getPageOrEmpty(row);
         if (captures.isEmpty() && page.length == getPageLongs()) {
             sparePages.push(page);
         }
@@ -166,7 +182,7 @@ public final class Table {
         return getRowsPerPage() * width;
     }
 
-    private long[] getStoredPage(int row) {
+    private long[] getPageOrEmpty(int row) {
         int pageIndex = row >>> pageShift;
         return pageIndex < pages.length ? pages[pageIndex] : EMPTY_PAGE;
     }
@@ -180,10 +196,10 @@ public final class Table {
             }
         }
         captureMask = captures.isEmpty() ? 0 : Integer.MAX_VALUE;
-        if (getOffset(row) >= getStoredPage(row).length) {
+        if (getOffset(row) >= getPageOrEmpty(row).length) {
             growPage(row);
         }
-        return getStoredPage(row);
+        return getPageOrEmpty(row);
     }
 
     /** A page doubles until it holds the row. One that follows a full page is allocated whole. */

@@ -97,7 +97,7 @@ final class TreeNodes {
 
     /** Returns the entry whose child is {@code node}, or {@link Table#NO_ROW} for a root. */
     int getParentEntry(int node) {
-        return table.getInt(node, PARENT_ENTRY);
+        return table.getStoredInt(node, PARENT_ENTRY);
     }
 
     int getLeafEntry(int indexedRow) {
@@ -105,7 +105,7 @@ final class TreeNodes {
     }
 
     int getChild(int entry) {
-        return table.getInt(entry, CHILD);
+        return table.getStoredInt(entry, CHILD);
     }
 
     void setChild(int entry, int child) {
@@ -118,11 +118,11 @@ final class TreeNodes {
     }
 
     long getMajorKey(int entry) {
-        return table.get(entry, MAJOR_KEY);
+        return table.getStored(entry, MAJOR_KEY);
     }
 
     long getMinorKey(int entry) {
-        return table.get(entry, MINOR_KEY);
+        return table.getStored(entry, MINOR_KEY);
     }
 
     void setKeys(int entry, long majorKey, long minorKey) {
@@ -137,7 +137,7 @@ final class TreeNodes {
     }
 
     int getThreshold(int entry) {
-        return table.getInt(entry, THRESHOLD);
+        return table.getStoredInt(entry, THRESHOLD);
     }
 
     void setThreshold(int entry, int threshold) {
@@ -150,7 +150,7 @@ final class TreeNodes {
     }
 
     void readWeights(int entry, long[] weights) {
-        System.arraycopy(table.getPage(entry), getOffset(entry) + WEIGHTS, weights, 0, SumTrees.WEIGHT_COUNT);
+        System.arraycopy(table.getStoredPage(entry), getOffset(entry) + WEIGHTS, weights, 0, SumTrees.WEIGHT_COUNT);
     }
 
     void addWeights(int entryOrRoot, long[] weights, int sign) {
@@ -184,7 +184,7 @@ final class TreeNodes {
         long sum = 0;
         int node = root;
         while (true) {
-            long[] page = table.getPage(node);
+            long[] page = table.getStoredPage(node);
             long order = page[getOffset(node) + ORDER];
             boolean isLeaf = Cells.getInt(page, getOffset(node), HEIGHT) == 0;
             int last = getOffset(getFirstEntry(node, order));
@@ -210,7 +210,7 @@ final class TreeNodes {
         long remaining = sum;
         int node = root;
         while (true) {
-            long[] page = table.getPage(node);
+            long[] page = table.getStoredPage(node);
             int header = getOffset(node);
             long order = page[header + ORDER];
             int offset = getOffset(getFirstEntry(node, order));
@@ -287,7 +287,7 @@ final class TreeNodes {
     void moveEntry(int entry, int targetNode) {
         int target = addEntry(targetNode, getEntryCount(targetNode));
         System.arraycopy(
-                table.getPage(entry), getOffset(entry), table.getWritablePage(target), getOffset(target), WIDTH);
+                table.getStoredPage(entry), getOffset(entry), table.getWritablePage(target), getOffset(target), WIDTH);
         setChild(target, getChild(target));
         removeEntry(entry);
     }
