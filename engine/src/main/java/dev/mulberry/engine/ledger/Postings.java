@@ -115,11 +115,12 @@ public final class Postings extends RequestRows {
 
     /** Returns the posting with this name, or {@code NO_ROW}. */
     public int findAtSite(int accountId, long requestId, int instrumentId, int postingSite) {
-        if (expectedPosting != NO_ROW
+        return expectedPosting != NO_ROW
                 && hasKey(expectedPosting, packIds(accountId, instrumentId), requestId)
-                && getPostingSite(expectedPosting) == postingSite) {
-            return expectedPosting;
-        }
+                && getPostingSite(expectedPosting) == postingSite ? expectedPosting : searchIndex(accountId, requestId, instrumentId, postingSite);
+    }
+
+    private int searchIndex(int accountId, long requestId, int instrumentId, int postingSite) {
         int posting = findFirst(accountId, requestId, instrumentId);
         while (posting != NO_ROW && getPostingSite(posting) != postingSite) {
             posting = findNext(posting);
@@ -127,7 +128,7 @@ public final class Postings extends RequestRows {
         return posting;
     }
 
-    /** Names the posting of the next local event, or {@code NO_ROW}, so that the ledger need not search the index. */
+    /** Names the likely posting of the next event, so that the ledger need not search the index. A free row matches no key. */
     public void setExpectedPosting(int posting) {
         expectedPosting = posting;
     }

@@ -141,7 +141,6 @@ public final class Matcher {
                 .set(EventField.POSTING_SITE, postings.getPostingSite(posting))
                 .set(EventField.PRICE, postings.getPrice(posting))
                 .set(EventField.QUANTITY, quantity));
-        postings.setExpectedPosting(NO_ROW);
         fillHandler.accept(posting);
     }
 }

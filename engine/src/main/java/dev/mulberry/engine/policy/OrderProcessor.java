@@ -75,8 +75,10 @@ public final class OrderProcessor {
         if (event.getType() != EventType.FILL) {
             return NO_ROW;
         }
-        int book = postings.getBook(postings.findFirst(
-                event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID), event.getInstrumentId()));
+        int posting = postings.findFirst(
+                event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID), event.getInstrumentId());
+        postings.setExpectedPosting(posting);
+        int book = postings.getBook(posting);
         prefetchBook(book);
         return book;
     }

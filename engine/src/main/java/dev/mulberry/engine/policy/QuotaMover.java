@@ -170,6 +170,7 @@ public final class QuotaMover {
 
         void flush() {
             if (event.getItemCount() > 0) {
+                postings.setExpectedPosting(itemPostings[0]);
                 log.append(event);
                 event.reset(event.getType());
             }

@@ -66,6 +66,7 @@ final class Amends {
             return;
         }
         escrow.applyTransitions(posting);
+        postings.setExpectedPosting(posting);
         executeOrForward(amend, posting);
     }
 

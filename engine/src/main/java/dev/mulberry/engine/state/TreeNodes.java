@@ -41,6 +41,9 @@ final class TreeNodes {
     private final Scalar firstFreeNode;
     private final Scalar thresholdsUsed;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads of prefetchNode.
+    private long prefetchSink;
+
     TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
         table = store.createTable(name, WIDTH);
         this.indexedRows = indexedRows;
@@ -293,9 +296,9 @@ final class TreeNodes {
     }
 
     void prefetchNode(int node) {
-        table.prefetchRow(node);
-        table.prefetchRow(node + 2);
-        table.prefetchRow(node + 4);
+        long[] page = table.getPage(node);
+        int header = getOffset(node);
+        prefetchSink = page[header] + page[header + WIDTH] + page[header + 2 * WIDTH] + page[header + 3 * WIDTH] + page[header + 4 * WIDTH] + page[header + 5 * WIDTH];
     }
 
     int allocateNode(int height) {
