@@ -263,7 +263,8 @@ public final class Escrow {
         } else if (chosen) {
             moveBalance(posting, RESERVES + custodian, SHARES + recipient, quantity);
         }
-        finishReserveMove(posting, custodian == localSite || (recipient != Reserves.TO_RESERVE && recipient != custodian));
+        finishReserveMove(
+                posting, custodian == localSite || (recipient != Reserves.TO_RESERVE && recipient != custodian));
     }
 
     /** A move between another site's share and its reserve changes no weight, and so need not load the book. */

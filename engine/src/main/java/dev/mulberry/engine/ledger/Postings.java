@@ -116,8 +116,10 @@ public final class Postings extends RequestRows {
     /** Returns the posting with this name, or {@code NO_ROW}. */
     public int findAtSite(int accountId, long requestId, int instrumentId, int postingSite) {
         return expectedPosting != NO_ROW
-                && hasKey(expectedPosting, packIds(accountId, instrumentId), requestId)
-                && getPostingSite(expectedPosting) == postingSite ? expectedPosting : searchIndex(accountId, requestId, instrumentId, postingSite);
+                        && hasKey(expectedPosting, packIds(accountId, instrumentId), requestId)
+                        && getPostingSite(expectedPosting) == postingSite
+                ? expectedPosting
+                : searchIndex(accountId, requestId, instrumentId, postingSite);
     }
 
     private int searchIndex(int accountId, long requestId, int instrumentId, int postingSite) {

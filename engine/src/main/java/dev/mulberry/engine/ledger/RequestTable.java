@@ -42,6 +42,9 @@ public final class RequestTable {
     /** In units of entry time. A new request evicts entries one unit after they expire, so a busy shard needs no timer. */
     private static final int IDLE_EVICTION_DELAY = 3;
 
+    /** A second's entries expire together, on all shards. This spreads their eviction over half of the next second. */
+    private static final int EVICTIONS_PER_APPEND = 2;
+
     private static final int HIGHEST_ID = 0;
     private static final int HIGHEST_EVICTED_ID = 1;
 
@@ -126,8 +129,12 @@ public final class RequestTable {
 
     /** Evicts one batch of expired entries at most, and returns their number. */
     public int evictExpired() {
+        return evictExpired(RecentTable.BATCH_SIZE);
+    }
+
+    private int evictExpired(int maxCount) {
         int count = 0;
-        for (; count < RecentTable.BATCH_SIZE && isEvictionDue(); count++) {
+        for (; count < maxCount && isEvictionDue(); count++) {
             evictOldest(/* mayRenew= */ true);
         }
         return count;
@@ -241,7 +248,10 @@ public final class RequestTable {
     }
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
-        evictExpired();
+        evictExpired(
+                controls.getRulesVersion() < IDLE_EVICTION_RULES_VERSION
+                        ? RecentTable.BATCH_SIZE
+                        : EVICTIONS_PER_APPEND);
         for (int count = 0; entries.getCount() == settings.maxRetainedRequests(); count++) {
             evictOldest(count < MAX_RENEWALS_PER_APPEND);
         }

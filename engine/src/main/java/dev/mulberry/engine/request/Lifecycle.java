@@ -22,6 +22,8 @@ import dev.mulberry.engine.state.Scalar;
  * mass cancels, and the scans after a change that concerns the whole shard.
  */
 public final class Lifecycle {
+    private static final long ROWS_PER_EVICTED_REQUEST = 3;
+
     private final ShardState state;
     private final Postings postings;
     private final PendingRequests pending;
@@ -191,7 +193,7 @@ public final class Lifecycle {
         } else if (bookScan.isActive()) {
             state.books().markReplenished(bookScan.takeNextRow());
         } else if (maintenance.getNextScanNanos() > state.clock().getShardTimeNanos()) {
-            state.budget().spendRows(state.requests().evictExpired());
+            state.budget().spendRows(ROWS_PER_EVICTED_REQUEST * state.requests().evictExpired());
         } else {
             restartScans();
         }

@@ -298,7 +298,12 @@ final class TreeNodes {
     void prefetchNode(int node) {
         long[] page = table.getPage(node);
         int header = getOffset(node);
-        prefetchSink = page[header] + page[header + WIDTH] + page[header + 2 * WIDTH] + page[header + 3 * WIDTH] + page[header + 4 * WIDTH] + page[header + 5 * WIDTH];
+        prefetchSink = page[header]
+                + page[header + WIDTH]
+                + page[header + 2 * WIDTH]
+                + page[header + 3 * WIDTH]
+                + page[header + 4 * WIDTH]
+                + page[header + 5 * WIDTH];
     }
 
     int allocateNode(int height) {
