@@ -82,6 +82,12 @@ final class SiteLinks implements GatewayLink.Owner {
     private long silentSpareTimeoutNanos = SILENT_SPARE_TIMEOUT_NANOS;
     private long returnDueNanos = Long.MAX_VALUE;
 
+    /** Until then only the active link needs polling, as long as it answers. Any event of another link ends that. */
+    private long maintenanceDueNanos = Long.MIN_VALUE;
+
+    /** The silence after which the active link is probed, as of the last maintenance. */
+    private long probeDelayNanos;
+
     SiteLinks(
             Connector connector,
             SessionOptions options,
@@ -123,6 +129,23 @@ final class SiteLinks implements GatewayLink.Owner {
 
     /** Opens, probes, switches and flushes the links, and returns the next deadline. */
     long poll(long nowNanos, boolean answerExpected) {
+        GatewayLink link = primary;
+        if (link == null || nowNanos >= maintenanceDueNanos || link.getSilenceNanos(nowNanos) >= probeDelayNanos) {
+            return pollAllLinks(nowNanos, answerExpected);
+        }
+        // A session is polled after every message, and each further object that a poll reads is a cache miss.
+        if (answerExpected) {
+            link.expectAnswer(nowNanos, 0);
+        }
+        long deadlineNanos =
+                Math.min(link.poll(nowNanos, /* standby= */ false), Math.max(nowNanos, maintenanceDueNanos));
+        return link.isWaiting()
+                ? Math.min(deadlineNanos, nowNanos - link.getSilenceNanos(nowNanos) + probeDelayNanos)
+                : deadlineNanos;
+    }
+
+    private long pollAllLinks(long nowNanos, boolean answerExpected) {
+        maintenanceDueNanos = Long.MIN_VALUE;
         if (closed) {
             return Long.MAX_VALUE;
         }
@@ -144,6 +167,10 @@ final class SiteLinks implements GatewayLink.Owner {
         if (spare != null) {
             deadlineNanos = Math.min(deadlineNanos, spare.poll(nowNanos, /* standby= */ true));
         }
+        if (active && !polledPrimary.isWaiting() && timeout.getIncreaseNanos(nowNanos) == 0) {
+            maintenanceDueNanos = deadlineNanos;
+            probeDelayNanos = timeout.getNanos(nowNanos) / 2;
+        }
         deadlineNanos = Math.min(deadlineNanos, polledPrimary.poll(nowNanos, /* standby= */ false));
         return Math.min(deadlineNanos, failOverIfSilent(polledPrimary, nowNanos));
     }
@@ -151,6 +178,7 @@ final class SiteLinks implements GatewayLink.Owner {
     /** Closes both links. With {@code logOut}, the node learns that the session ended on purpose. */
     void close(boolean logOut) {
         closed = true;
+        maintenanceDueNanos = Long.MIN_VALUE;
         active = false;
         if (primary != null && logOut) {
             primary.logOut();
@@ -163,6 +191,7 @@ final class SiteLinks implements GatewayLink.Owner {
 
     @Override
     public void onLoggedOn(GatewayLink link, LogonDetails logon) {
+        maintenanceDueNanos = Long.MIN_VALUE;
         if (site != UNKNOWN_SITE && site != logon.getSite()) {
             // Resending a request at another site could execute it twice.
             handler.onPermanentFailure(new MulberryException(
@@ -202,11 +231,13 @@ final class SiteLinks implements GatewayLink.Owner {
 
     @Override
     public void onHeartbeatAnswered(long roundTripNanos) {
+        maintenanceDueNanos = Long.MIN_VALUE;
         timeout.recordRoundTrip(roundTripNanos, nanoClock.getAsLong());
     }
 
     @Override
     public void onFailed(GatewayLink link, MulberryException cause) {
+        maintenanceDueNanos = Long.MIN_VALUE;
         boolean wasHomeProbe = link.equals(homeProbe);
         closeHomeProbe();
         if (wasHomeProbe) {

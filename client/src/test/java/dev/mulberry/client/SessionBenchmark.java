@@ -1,0 +1,163 @@
+package dev.mulberry.client;
+
+import com.sun.management.ThreadMXBean;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.SessionCodecs;
+import dev.mulberry.client.session.SessionCore;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.ConfirmationEncoder;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogonAcceptedEncoder;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.StreamPositionsEncoder;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Prints the CPU time and allocation of the session logic per order, with its fill and its confirmation. There is no socket and no
+ * TLS. Sessions take turns in random order, so each is out of the processor's cache, as in a process with thousands of them.
+ */
+final class SessionBenchmark {
+    private static final int SESSION_COUNT = 9400;
+    private static final int PASSES_PER_ROUND = 30;
+    private static final int ROUND_COUNT = 10;
+
+    private final FrameWriter input = new FrameWriter();
+    private final ExecutionReportEncoder report = new ExecutionReportEncoder();
+    private final ConfirmationEncoder confirmation = new ConfirmationEncoder();
+    private final SessionCodecs codecs = new SessionCodecs();
+    private final Random random = new Random(1);
+    private final SessionCore[] cores = new SessionCore[SESSION_COUNT];
+    private final Connector.Listener[] activeLinks = new Connector.Listener[SESSION_COUNT];
+    private final Instrument[] instruments = new Instrument[Protocol.MAX_SHARD_COUNT];
+    private long requestId;
+    private long fillCount;
+
+    public static void main(String[] arguments) {
+        new SessionBenchmark().runRounds();
+    }
+
+    private void runRounds() {
+        Arrays.setAll(instruments, shard -> new Instrument(shard, "BOND" + shard, shard));
+        random.ints(0, SESSION_COUNT).distinct().limit(SESSION_COUNT).forEach(this::openSession);
+        System.gc();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            fillCount = 0;
+            for (int pass = 0; pass < PASSES_PER_ROUND; pass++) {
+                requestId++;
+                IntStream.range(0, SESSION_COUNT).forEach(this::sendOrder);
+                IntStream.range(0, SESSION_COUNT).forEach(this::receiveFill);
+                IntStream.range(0, SESSION_COUNT).forEach(this::receiveConfirmation);
+            }
+            System.out.printf(
+                    "%d ns and %d bytes per order%n",
+                    (threads.getCurrentThreadCpuTime() - startNanos) / fillCount,
+                    (threads.getCurrentThreadAllocatedBytes() - startBytes) / fillCount);
+        }
+    }
+
+    private void openSession(int index) {
+        SessionListener listener = new SessionListener() {
+            @Override
+            public void onEncodedReport(ExecutionReportDecoder fill) {
+                fillCount++;
+            }
+        };
+        DiscardingConnector connector = new DiscardingConnector(new ArrayList<>());
+        cores[index] = new SessionCore(
+                connector,
+                SessionOptions.of("trader", "secret").withHeartbeatInterval(Duration.ofMinutes(10)),
+                new RequestTracker(listener),
+                codecs,
+                System::nanoTime,
+                random);
+        for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
+            cores[index].poll();
+            connector.links().get(linkIndex).onConnected();
+            deliverMessage(
+                    connector.links().get(linkIndex),
+                    input.beginFrame(new LogonAcceptedEncoder())
+                            .siteCount((short) 3)
+                            .shardCount((short) instruments.length));
+        }
+        activeLinks[index] = connector.links().get(0);
+        StreamPositionsEncoder positions = input.beginFrame(new StreamPositionsEncoder());
+        StreamPositionsEncoder.CursorsEncoder cursors = positions.cursorsCount(instruments.length);
+        IntStream.range(0, instruments.length)
+                .forEach(shard -> cursors.next().shard((short) shard).putCursor(0, 0, 0));
+        deliverMessage(activeLinks[index], positions);
+        cores[index].poll();
+    }
+
+    private Instrument getInstrument(int index) {
+        return instruments[(int) ((index + 37 * requestId) % instruments.length)];
+    }
+
+    private void sendOrder(int index) {
+        cores[index].sendRequest(Order.buy(requestId, getInstrument(index), 1, 1));
+        cores[index].poll();
+    }
+
+    private void receiveFill(int index) {
+        input.beginFrame(report)
+                .shard((short) getInstrument(index).shard())
+                .instrumentId(getInstrument(index).id())
+                .position(requestId)
+                .requestId(requestId)
+                .reportType(ReportType.FILL)
+                .flags()
+                .terminal(true);
+        deliverMessage(activeLinks[index], report);
+        cores[index].poll();
+    }
+
+    private void receiveConfirmation(int index) {
+        deliverMessage(
+                activeLinks[index],
+                input.beginFrame(confirmation)
+                        .shard((short) getInstrument(index).shard())
+                        .position(requestId));
+        cores[index].poll();
+    }
+
+    private void deliverMessage(Connector.Listener link, MessageEncoderFlyweight message) {
+        input.endFrame(message);
+        link.onBytes(input.getBuffer(), 0, input.getLength());
+        input.clear();
+    }
+
+    private record DiscardingConnector(List<Listener> links) implements Connector, Connector.Connection {
+        @Override
+        public int getNodeCount() {
+            return 3;
+        }
+
+        @Override
+        public Connection openConnection(int nodeIndex, Listener listener) {
+            links.add(listener);
+            return this;
+        }
+
+        @Override
+        public void write(DirectBuffer buffer, int offset, int length) {}
+
+        @Override
+        public void close() {}
+    }
+}
