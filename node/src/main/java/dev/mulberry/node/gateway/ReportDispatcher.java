@@ -186,7 +186,7 @@ final class ReportDispatcher {
             }
             stream.delivered.set(origin, position);
             boolean fill = event.getType() == EventType.FILL;
-            FrameWriter output = fill ? selectFillOutput(session, origin) : session.getOutput();
+            FrameWriter output = selectOutput(session, origin, fill);
             reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
             if (fill && origin == site) {
                 confirmations.addLocalFill(stream, position);
@@ -194,7 +194,13 @@ final class ReportDispatcher {
         }
     }
 
-    private FrameWriter selectFillOutput(Session session, int origin) {
+    private FrameWriter selectOutput(Session session, int origin, boolean fill) {
+        if (!fill) {
+            // A command is pending until after its events, so without one this report is no first answer.
+            return session.isDealer() && session.getPendingCommandCount() == 0
+                    ? session.getDeferredOutput()
+                    : session.getOutput();
+        }
         if (origin != site) {
             return session.getDeferredOutput();
         }
