@@ -2,6 +2,7 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
@@ -9,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ final class SessionDriver {
 
     private final SessionLoop loop;
     private final SessionCore core;
+    private final @Nullable Object[] prefetchedObjects;
     private int timerIndex = SessionTimers.NO_INDEX;
     private boolean calledSincePoll;
 
@@ -31,6 +34,7 @@ final class SessionDriver {
                 loop.getCodecs(),
                 System::nanoTime,
                 new SplittableRandom());
+        this.prefetchedObjects = core.getPrefetchedObjects();
     }
 
     /** Returns the core, which only the event loop may call. */
@@ -68,6 +72,9 @@ final class SessionDriver {
 
     /** Sends a {@link Request} or runs a {@link Runnable}. */
     void runCall(Object call) {
+        if (!calledSincePoll) {
+            prefetchSession();
+        }
         calledSincePoll = true;
         try {
             if (call instanceof Request request) {
@@ -78,6 +85,10 @@ final class SessionDriver {
         } catch (RuntimeException e) {
             LOGGER.error("The session call {} failed", call, e);
         }
+    }
+
+    void prefetchSession() {
+        Prefetcher.loadObjects(prefetchedObjects);
     }
 
     void pollIfCalled() {

@@ -103,6 +103,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
+        driver.prefetchSession();
         try {
             listener.onBytes(buffer, offset, length);
         } catch (RuntimeException e) {

@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import com.sun.management.ThreadMXBean;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.client.session.SessionCodecs;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
@@ -43,6 +44,7 @@ final class SessionBenchmark {
     private final SessionCore[] cores = new SessionCore[SESSION_COUNT];
     private final Connector.Listener[] activeLinks = new Connector.Listener[SESSION_COUNT];
     private final Instrument[] instruments = new Instrument[Protocol.MAX_SHARD_COUNT];
+    private final Object[][] prefetchedObjects = new Object[SESSION_COUNT][];
     private long requestId;
     private long fillCount;
 
@@ -96,6 +98,7 @@ final class SessionBenchmark {
                             .siteCount((short) 3)
                             .shardCount((short) instruments.length));
         }
+        prefetchedObjects[index] = cores[index].getPrefetchedObjects();
         activeLinks[index] = connector.links().get(0);
         StreamPositionsEncoder positions = input.beginFrame(new StreamPositionsEncoder());
         StreamPositionsEncoder.CursorsEncoder cursors = positions.cursorsCount(instruments.length);
@@ -110,11 +113,13 @@ final class SessionBenchmark {
     }
 
     private void sendOrder(int index) {
+        Prefetcher.loadObjects(prefetchedObjects[index]);
         cores[index].sendRequest(Order.buy(requestId, getInstrument(index), 1, 1));
         cores[index].poll();
     }
 
     private void receiveFill(int index) {
+        Prefetcher.loadObjects(prefetchedObjects[index]);
         input.beginFrame(report)
                 .shard((short) getInstrument(index).shard())
                 .instrumentId(getInstrument(index).id())
@@ -128,6 +133,7 @@ final class SessionBenchmark {
     }
 
     private void receiveConfirmation(int index) {
+        Prefetcher.loadObjects(prefetchedObjects[index]);
         deliverMessage(
                 activeLinks[index],
                 input.beginFrame(confirmation)

@@ -16,6 +16,7 @@ import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.NodeReadyDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
@@ -116,6 +117,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     long getReceivedBytes() {
         return receivedBytes;
+    }
+
+    List<Object> listPrefetchedObjects() {
+        return List.of(reader, connection);
     }
 
     boolean isNodeReady() {

@@ -110,6 +110,17 @@ final class PendingRequests {
         return entriesById.isEmpty();
     }
 
+    List<Object> listPrefetchedObjects() {
+        return List.of(
+                entriesById,
+                openOrdersById,
+                acceptedCancelsById,
+                heldEntries,
+                rejectedEntries,
+                uncertainRequests,
+                options.getRequestTimeout());
+    }
+
     /** Returns whether a request has been answered since the previous call. */
     boolean takeAnswered() {
         boolean result = answered;

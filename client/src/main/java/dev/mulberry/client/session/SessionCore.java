@@ -26,6 +26,8 @@ import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -55,6 +57,7 @@ public final class SessionCore {
     private final StreamStart streamStart = new StreamStart();
     private final long connectDeadlineNanos;
 
+    private final @Nullable Object[] prefetchedObjects = new Object[Prefetcher.CAPACITY];
     private SiteLinks links;
     private @Nullable LogonDetails logon;
     private boolean closed;
@@ -140,6 +143,11 @@ public final class SessionCore {
         return streamStart;
     }
 
+    /** Returns the array, which this session keeps current, of the objects that each message reads. */
+    public @Nullable Object[] getPrefetchedObjects() {
+        return prefetchedObjects;
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -200,6 +208,7 @@ public final class SessionCore {
         @Override
         public void onActivated(LogonDetails newLogon, GatewayLink link) {
             logon = newLogon;
+            updatePrefetchedObjects(newLogon, link);
             window.startLink(link);
             FrameWriter writer = link.getWriter();
             boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();
@@ -219,6 +228,26 @@ public final class SessionCore {
             requests.onConnected(writer, subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
+        }
+
+        private void updatePrefetchedObjects(LogonDetails newLogon, GatewayLink link) {
+            List<Object> objects = new ArrayList<>(List.of(
+                    SessionCore.this,
+                    this,
+                    links,
+                    link,
+                    newLogon,
+                    options,
+                    listener,
+                    cursors,
+                    requests,
+                    queries,
+                    reports,
+                    window,
+                    streamStart));
+            objects.addAll(link.listPrefetchedObjects());
+            objects.addAll(requests.listPrefetchedObjects());
+            System.arraycopy(objects.toArray(), 0, prefetchedObjects, 0, objects.size());
         }
 
         @Override
