@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AmendTest extends ThreeSiteFixture {
@@ -29,6 +30,25 @@ class AmendTest extends ThreeSiteFixture {
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED, EventType.AMENDED);
         assertThat(a.findLastAnswer(2).get(EventField.QUANTITY)).isEqualTo(25);
         assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void soldOutPostingIsNotIncreasedWhileItsCloseIsBehindOtherWork() {
+        int postingCount = 2000;
+        LongStream.rangeClosed(1, postingCount).forEach(requestId -> a.offer(requestId, 3));
+        venue.advancePastTimeouts();
+        for (TestSite site : venue.getSites()) {
+            LongStream.range(0, postingCount).forEach(index -> site.buyLocally(10_000L * (site.site + 1) + index, 1));
+        }
+        a.stamping = false;
+        venue.advancePastTimeouts();
+        a.stamping = true;
+
+        a.amend(5000, postingCount, UNCHANGED, 9);
+
+        assertThat(a.engine.getPostingCount()).isGreaterThan(1);
+        assertThat(a.findAnswerTypes(postingCount)).endsWith(EventType.POSTING_CLOSED);
+        assertThat(a.findLastAnswer(5000).getReason()).isEqualTo(Reason.TARGET_CLOSED);
     }
 
     @Test

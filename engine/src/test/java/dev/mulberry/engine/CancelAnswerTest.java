@@ -92,6 +92,25 @@ class CancelAnswerTest extends ThreeSiteFixture {
     }
 
     @Test
+    void replacementLogsNoCheckBeforeItsFirstAcknowledgement() {
+        fillOrderAtSiteA();
+        venue.setIsolated(a.site, true);
+        retireSite(a, b);
+        int predecessorEventCount = b.getLog(a.site).size();
+        TestSite replacement = venue.replaceSite(a.site);
+        venue.advancePastTimeouts();
+        c.commit(c.commands.writeJoinSite(a.site, 1));
+        replacement.importFrom(c);
+
+        b.commit(b.commands.writeJoinSite(a.site, 1));
+        b.cancel(TRADER, 8, 7);
+        replacement.importFrom(b);
+
+        assertThat(replacement.getLog(a.site).get(predecessorEventCount).event().getType())
+                .isEqualTo(EventType.IMPORTED);
+    }
+
+    @Test
     void orderThatEndedHereAndRestsElsewhereIsCancelled() {
         b.buy(1, TimeInForce.IOC, 10);
         a.buy(1, TimeInForce.DAY, 10);

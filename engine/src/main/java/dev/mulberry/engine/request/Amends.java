@@ -27,6 +27,8 @@ import dev.mulberry.protocol.RequestIdOrder;
  * its share alone and releases its reserve into it, so the home can then retire from that share directly.
  */
 final class Amends {
+    private static final int SOLD_OUT_RULES_VERSION = 4;
+
     /** Far above the time that a forward takes between connected sites, whatever their clocks. */
     private static final long MAX_PROMPT_FORWARD_NANOS = 2000 * ShardClock.NANOS_PER_MILLI;
 
@@ -36,17 +38,19 @@ final class Amends {
     private final Escrow escrow;
     private final PendingRequests pending;
     private final EventLog log;
+    private final PostingMaintenance maintenance;
     private final RequestRules rules;
     private final int localSite;
     private final Request supersededAmend = new Request();
 
-    Amends(ShardState state, EventLog log) {
+    Amends(ShardState state, EventLog log, PostingMaintenance maintenance) {
         this.state = state;
         postings = state.postings();
         membership = state.membership();
         escrow = state.escrow();
         pending = state.pending();
         this.log = log;
+        this.maintenance = maintenance;
         rules = new RequestRules(state);
         localSite = state.getLocalSite();
     }
@@ -95,8 +99,29 @@ final class Amends {
                 && state.requests().findFirstEventIndex(amend.accountId, amend.targetRequestId, amend.instrumentId) > 0;
     }
 
+    /** The review that closes a sold-out posting can be behind other work, and an increase must not revive it meanwhile. */
+    private boolean closeIfSoldOut(Request amend, int posting) {
+        if (posting == NO_ROW
+                || postings.getHome(posting) != localSite
+                || escrow.getRemaining(posting) > 0
+                || state.controls().getRulesVersion() < SOLD_OUT_RULES_VERSION) {
+            return false;
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            int row = findReduction(amend, posting);
+            reviewReduction(row, supersededAmend.loadPending(pending, row));
+        }
+        maintenance.reviewPosting(posting);
+        return !postings.isLive(posting);
+    }
+
+    private int findReduction(Request amend, int posting) {
+        return pending.findReduction(
+                amend.accountId, amend.targetRequestId, amend.instrumentId, postings.getPostingSite(posting));
+    }
+
     private void executeOrForward(Request amend, int posting) {
-        Reason reason = checkTarget(amend, posting);
+        Reason reason = closeIfSoldOut(amend, posting) ? Reason.TARGET_CLOSED : checkTarget(amend, posting);
         if (reason != Reason.NONE) {
             amend.reject(log, reason);
         } else if (postings.getHome(posting) != localSite) {
@@ -139,8 +164,7 @@ final class Amends {
     /** Ends any pending reduction. If {@code amend} names no price, it takes over the reduction's. */
     private void supersedeReduction(Request amend, int posting) {
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
-            int row = pending.findReduction(
-                    amend.accountId, amend.targetRequestId, amend.instrumentId, postings.getPostingSite(posting));
+            int row = findReduction(amend, posting);
             if (amend.price == Protocol.UNCHANGED) {
                 amend.price = pending.getPrice(row);
             }

@@ -94,7 +94,7 @@ final class Cancels {
     /** Logs this site's check of the target of another site's {@code tombstone}, before it acknowledges that. */
     void reportTargetCheck(Event tombstone) {
         Reason check = pending.getLocalTargetCheck(tombstone);
-        if (check != Reason.OUTCOME_UNKNOWN && log.canAppend()) {
+        if (check != Reason.OUTCOME_UNKNOWN && log.canAppend() && !isFirstEventOfReplacement()) {
             log.appendBeforeAcknowledgement(log.beginAnswer(
                             EventType.TARGET_CHECKED,
                             tombstone.getAccountId(),
@@ -185,6 +185,13 @@ final class Cancels {
         } else {
             log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, Event.UNKNOWN_SITE));
         }
+    }
+
+    /** That event must be IMPORTED. Any other could be imported before the predecessor's log is closed, and count as part of it. */
+    private boolean isFirstEventOfReplacement() {
+        int site = state.getLocalSite();
+        return state.membership().getIncarnationAt(site, state.logs().getLastIndex(site))
+                < state.membership().getIncarnation(site);
     }
 
     private boolean hasTargetChecks() {

@@ -56,7 +56,7 @@ public final class Lifecycle {
         this.log = log;
         maintenance = new PostingMaintenance(state, log, mover);
         cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
-        amends = new Amends(state, log);
+        amends = new Amends(state, log, maintenance);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
         sweep = new WithdrawalSweep(state, orders, new WithdrawnRows(state, log, orders, cancels));
         sweptLast = state.store().createScalar("lifecycle.sweptLast");

@@ -183,7 +183,10 @@ public final class SessionChecker implements SessionListener {
                 || Stream.of(Reason.SITE_RETIRED.name(), "has already run", "the session is closed")
                         .anyMatch(detail::contains);
         require(!request.isCancel() || mayRefuseCancel, "cancel was refused as %s: %s", reason, request);
-        List<Report> reports = getRequest(request.requestId()).getReports();
+        // A posting's fills answer no copy of it, and can arrive while a repeat is refused for its cursor.
+        List<Report> reports = getRequest(request.requestId()).getReports().stream()
+                .filter(report -> !report.maker())
+                .toList();
         if (reason == Reason.HISTORY_LOST && !reports.isEmpty()) {
             CommittedEvent first = logs.findEvent(reports.getFirst().eventId());
             require(first != null && !logs.mustSurvive(first), "%s was reported lost after %s", request, first);
