@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,7 +45,10 @@ public final class Findings {
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         new OperatorCheck(this).checkCloses(shard.history(), tracesById);
-        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard));
+        Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
+        new ReasonCheck(shard, haltedInstrumentIds, this).checkReasons(tracesById.values());
+        Shortages shortages = new Shortages(tracesById, haltedInstrumentIds);
+        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard, shortages));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -118,13 +122,15 @@ public final class Findings {
         }
     }
 
-    private void checkSiteEvents(int site, ShardRecord shard) {
+    private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages) {
         List<HistoryEvent> history = shard.history();
+        CancelTimes cancelTimes = new CancelTimes(site, history);
         SiteReplay.replayHistory(
                 history,
                 site,
                 List.of(
-                        new PriorityCheck(site, history, this),
+                        new PriorityCheck(site, cancelTimes, shortages, this),
+ new SoldOutCheck(site, cancelTimes, shortages, this),
                         new QuotaReachCheck(site, shard, this),
                         new MassCancelCheck(site, this)));
     }

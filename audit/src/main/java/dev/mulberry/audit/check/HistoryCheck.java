@@ -46,6 +46,7 @@ final class HistoryCheck {
 
     void checkHistory(Map<Long, RequestTrace> tracesById) {
         checkEventOrder();
+        shard.cutOffs().forEach(this::checkCutOff);
         shard.historyReads().forEach(this::checkRead);
         shard.sessions().forEach(this::checkReports);
         tracesById.values().forEach(this::checkClocks);
@@ -65,6 +66,16 @@ final class HistoryCheck {
             lastIndexes[event.eventId().origin()] = index;
             previous = event;
         }
+    }
+
+    private void checkCutOff(EventId cutOff) {
+        shard.history().reversed().stream()
+                .map(HistoryEvent::eventId)
+                .filter(id -> id.origin() == cutOff.origin()
+                        && LogPosition.getIncarnation(id.position()) == LogPosition.getIncarnation(cutOff.position()))
+                .findFirst()
+                .ifPresent(lastId -> findings.verifyRule(
+                        Rule.CUT_OFF_IS_EXACT, lastId.equals(cutOff), () -> "the cut-off is " + cutOff + ", expected " + lastId));
     }
 
     private void checkRead(HistoryRead read) {
@@ -124,6 +135,7 @@ final class HistoryCheck {
                 && report.quantity() == event.quantity()
                 && report.accountId() == (maker ? event.postingAccountId() : event.accountId())
                 && report.requestId() == (maker ? event.postingRequestId() : event.requestId())
+                && report.counterpartyAccountId() == (maker ? event.accountId() : event.postingAccountId())
                 && report.counterpartyRequestId() == (maker ? event.requestId() : event.postingRequestId());
     }
 

@@ -1,5 +1,6 @@
 package dev.mulberry.audit.check;
 
+import dev.mulberry.audit.check.Shortages.Shortage;
 import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.protocol.LogPosition;
@@ -10,35 +11,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Rebuilds the books of one site from the history, in the order in which that site applied the events, and checks that
- * each of its fills took the first posting that it could.
+ * each of its fills took the first posting that it could, and that no order expired while the site could fill it.
  *
  * <p>Shares are lower bounds. A park counts at once and a release never, because the history does not show when either
  * is chosen. A posting with a minimum, or whose reduction needed other sites, may always be passed over.
  */
 final class PriorityCheck implements SiteReplay.Listener {
-    private static final long MAX_CLOCK_SKEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Comparator<Posting> PRIORITY = Comparator.<Posting>comparingLong(
                     posting -> posting.book.side() == Side.SELL ? posting.price : -posting.price)
             .thenComparingLong(posting -> posting.priorityTimestamp);
 
     private record Book(int instrumentId, Side side) {}
-
-    /** The FIX gateway draws request ids from the same clock as the recorder, so two accounts can use the same one. */
-    private record PostingId(int accountId, long requestId) {
-        static PostingId ofRequest(HistoryEvent event) {
-            return new PostingId(event.accountId(), event.requestId());
-        }
-
-        static PostingId ofTarget(HistoryEvent event) {
-            return new PostingId(event.accountId(), event.book().targetRequestId());
-        }
-    }
 
     private static final class Posting {
         final Book book;
@@ -49,6 +40,9 @@ final class PriorityCheck implements SiteReplay.Listener {
         long minShare;
         boolean exempt;
         boolean suspended;
+
+        /** Whether only a cancel explains why the site passed over it. */
+        boolean presumedCancelled;
 
         Posting(Book book, PostingId id) {
             this.book = book;
@@ -75,18 +69,19 @@ final class PriorityCheck implements SiteReplay.Listener {
     }
 
     private final int site;
+    private final CancelTimes cancelTimes;
+    private final Shortages shortages;
     private final Findings findings;
     private final Map<PostingId, Posting> postingsById = new HashMap<>();
-    private final Map<PostingId, Long> cancelTimestampsByTarget = new HashMap<>();
-    private final Map<Long, Long> massCancelTimestampsById = new HashMap<>();
     private final Map<Book, NavigableSet<Posting>> fillablePostingsByBook = new HashMap<>();
     private int incarnation = -1;
     private boolean replaced;
 
-    PriorityCheck(int site, List<HistoryEvent> history, Findings findings) {
+    PriorityCheck(int site, CancelTimes cancelTimes, Shortages shortages, Findings findings) {
         this.site = site;
+        this.cancelTimes = cancelTimes;
+        this.shortages = shortages;
         this.findings = findings;
-        history.forEach(this::recordCancel);
     }
 
     @Override
@@ -101,19 +96,6 @@ final class PriorityCheck implements SiteReplay.Listener {
             incarnation = eventIncarnation;
         }
         applyEvent(event);
-    }
-
-    /** Another site's cancel can overtake its log, and then takes effect without advancing this site's hybrid clock. */
-    private void recordCancel(HistoryEvent event) {
-        if (event.type().equals("CANCEL_PENDING") || event.type().equals("CANCELLED")) {
-            long maxSkewNanos = event.eventId().origin() == site ? 0 : MAX_CLOCK_SKEW_NANOS;
-            long timestamp = Math.min(
-                    event.timestamp() - maxSkewNanos,
-                    massCancelTimestampsById.getOrDefault(event.requestId(), Long.MAX_VALUE));
-            cancelTimestampsByTarget.merge(PostingId.ofTarget(event), timestamp, Math::min);
-        } else if (event.type().equals("MASS_CANCELLED")) {
-            massCancelTimestampsById.putIfAbsent(event.requestId(), event.timestamp());
-        }
     }
 
     private void applyEvent(HistoryEvent event) {
@@ -134,10 +116,8 @@ final class PriorityCheck implements SiteReplay.Listener {
 
     private void applyLocalEvent(HistoryEvent event) {
         switch (event.type()) {
-            case "FILL" ->
-                updatePosting(
-                        new PostingId(event.postingAccountId(), event.postingRequestId()),
-                        posting -> checkFill(event, posting));
+            case "FILL" -> updatePosting(PostingId.ofFill(event), posting -> checkFill(event, posting));
+            case "ORDER_EXPIRED" -> checkExpiry(event);
             case "TRANSFER", "PARK" -> addItems(event.book(), /* sign= */ -1);
             case "SUSPENDED" -> updatePosting(PostingId.ofRequest(event), posting -> posting.suspended = true);
             case "RESUMED" -> updatePosting(PostingId.ofRequest(event), posting -> posting.suspended = false);
@@ -146,18 +126,35 @@ final class PriorityCheck implements SiteReplay.Listener {
     }
 
     private void checkFill(HistoryEvent fill, Posting posting) {
-        NavigableSet<Posting> others = getFillablePostings(posting.book);
-        while (!others.isEmpty()
-                && cancelTimestampsByTarget.getOrDefault(others.first().id, Long.MAX_VALUE) < fill.timestamp()) {
-            others.removeFirst();
-        }
+        Optional<Posting> skipped = findUncancelledPosting(posting.book, fill, other -> PRIORITY.compare(other, posting) < 0);
         findings.verifyRule(
                 Rule.FILL_FOLLOWS_PRIORITY,
-                others.isEmpty() || PRIORITY.compare(posting, others.first()) <= 0,
-                () -> fill + " took " + posting + " before " + others.first());
+                skipped.isEmpty() && !posting.presumedCancelled,
+                () -> fill + " took " + posting + skipped.map(other -> " before " + other).orElse(", which it had passed over"));
         findings.verifyRule(
                 Rule.FILL_IS_AT_POSTED_PRICE, fill.price() == posting.price, () -> fill + " took " + posting);
         posting.addShare(-fill.quantity());
+    }
+
+    private void checkExpiry(HistoryEvent expiry) {
+        Shortage shortage = shortages.findShortage(expiry);
+        if (shortage != null) {
+            Book book = new Book(expiry.book().instrumentId(), shortage.order().side() == Side.BUY ? Side.SELL : Side.BUY);
+            Optional<Posting> skipped = findUncancelledPosting(book, expiry, posting -> shortage.acceptsPrice(posting.price));
+            findings.verifyRule(Rule.ORDER_TAKES_LOCAL_SHARE, skipped.isEmpty(), () -> expiry + " of " + shortage + " left " + skipped);
+        }
+    }
+
+    /** Returns the first posting of {@code book} that {@code event} should have taken, unless a cancel explains why it did not. */
+    private Optional<Posting> findUncancelledPosting(Book book, HistoryEvent event, Predicate<Posting> isEligible) {
+        NavigableSet<Posting> postings = getFillablePostings(book);
+        while (!postings.isEmpty() && isEligible.test(postings.first())) {
+            if (!cancelTimes.mayBeCancelled(postings.first().id, event.timestamp())) {
+                return Optional.of(postings.first());
+            }
+            postings.removeFirst().presumedCancelled = true;
+        }
+        return Optional.empty();
     }
 
     private void addPosting(HistoryEvent event) {

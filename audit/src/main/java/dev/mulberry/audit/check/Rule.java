@@ -20,6 +20,10 @@ public enum Rule {
     AMEND_REASON_IS_TRUE(1),
     /** Each filled total of an order is the sum of its earlier fills, and no fill follows its final cancel. */
     ORDER_TOTAL_IS_EXACT(1),
+    /** No valid request is refused as invalid, or for a halt, cancel or retirement that never happened. */
+    REFUSAL_REASON_IS_POSSIBLE(1),
+    /** An order's report has its side and quantity, is terminal only at its end, and has a reason that fits its time in force. */
+    ORDER_REPORT_IS_WELL_FORMED(1),
     /** No order is both sent and filled during a halt of its instrument. */
     HALT_STOPS_FILLS(1),
 
@@ -33,6 +37,8 @@ public enum Rule {
     FILL_IS_CONFIRMED(2),
     /** A session that is rejected with HISTORY_LOST also learns the cut-off, without which it cannot continue. */
     CUT_OFF_IS_REPORTED(2),
+    /** A reported cut-off is the last event of that incarnation in the final history. */
+    CUT_OFF_IS_EXACT(2),
     /** An order that was open at a retired site ends, and an expiry for that reason states its surviving fills. */
     LOST_ORDER_ENDS(2),
     /** The fills of an order that survive the loss of its site reach its minimum, or none survives. */
@@ -85,6 +91,12 @@ public enum Rule {
     PRICE_IS_PROTECTED("matching"),
     /** A site does not keep refusing orders that its own reserve could fill. */
     REFUSAL_FETCHES_QUOTA("matching"),
+    /** No order expires for lack of quantity while its site has a share that could fill it. */
+    ORDER_TAKES_LOCAL_SHARE("matching"),
+    /** An order expires as SOLD_OUT only if its site knows of no matching quantity at any site. */
+    SOLD_OUT_IS_TRUE("matching"),
+    /** No amend increases a posting that its home knows to be sold out. */
+    SOLD_OUT_POSTING_STAYS_CLOSED("matching"),
     /** No order keeps resting while its site holds quota that it could fill. */
     NO_FILLABLE_ORDER_RESTS("matching"),
 

@@ -3,6 +3,8 @@ package dev.mulberry.audit.record;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.LogPosition;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Everything recorded about one shard. No guarantee spans shards, so each is checked by itself.
@@ -42,6 +44,11 @@ public record ShardRecord(
             }
         }
         return false;
+    }
+
+    /** Returns the instruments that any site halted at some time of the run. */
+    public Set<Integer> findHaltedInstrumentIds() {
+        return history.stream().filter(event -> event.type().equals("TRADING_HALTED")).map(event -> event.book().instrumentId()).collect(Collectors.toSet());
     }
 
     /** Returns whether {@code site} was retired during the run, even if it was then replaced. */

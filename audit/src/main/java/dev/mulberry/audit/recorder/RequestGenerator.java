@@ -95,7 +95,12 @@ final class RequestGenerator {
                 quantity,
                 minQuantity,
                 timeInForce,
-                quotaWaitMillis);
+                quotaWaitMillis).withPriceProtectionBps(drawPriceProtectionBps());
+    }
+
+    /** Price levels are about 25 basis points apart. */
+    private int drawPriceProtectionBps() {
+        return random.nextInt(10) == 0 ? random.nextInt(100) : Protocol.DEFAULT_PRICE_PROTECTION_BPS;
     }
 
     private Request drawPost(long requestId) {

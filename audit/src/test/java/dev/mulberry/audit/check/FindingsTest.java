@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -247,6 +248,36 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_PRICE", "REQUEST_ID_REUSED", "HALTED", "UNKNOWN_TARGET", "SITE_RETIRED"})
+    void detectsImpossibleRefusalOfOrder(Reason reason) {
+        builder.rejectRequest(builder.sendOrder(SITE_B, 5), reason);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.REFUSAL_REASON_IS_POSSIBLE);
+    }
+
+    @Test
+    void acceptsExpiryForQuotaAtAnotherSite() {
+        expireOrderBesidePosting(0, Reason.NO_LOCAL_QUOTA);
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, false, true", "1100, false, false", "0, true, false"})
+    void acceptsPassingOverPostingOnlyShortlyBeforeItsUnsolicitedCancelAndForGood(long delayMillis, boolean filledLater, boolean valid) {
+        builder.shareOfSiteA = 5;
+        Post first = builder.addPosting(SITE_A, 5);
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        if (filledLater) {
+            builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
+        }
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        builder.addDealerReport(SITE_A, ReportType.CANCELLED, 0, first.requestId(), 0, filledLater ? 1 : 0);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
@@ -263,6 +294,13 @@ class FindingsTest {
                 () -> cancelWithReason(builder.addPosting(SITE_A, 5), Reason.UNKNOWN_TARGET, 0);
             case AMEND_REASON_IS_TRUE -> () -> rejectAmend(Reason.STALE_AMEND);
             case ORDER_TOTAL_IS_EXACT -> () -> cancelWithReason(order, Reason.TARGET_CLOSED, 0);
+            case REFUSAL_REASON_IS_POSSIBLE -> () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.TARGET_CLOSED);
+            case ORDER_REPORT_IS_WELL_FORMED ->
+                () -> builder.addEvent(builder.addUnshippedOrderReport(SITE_C, builder.sendOrder(SITE_C, 5), ReportType.EXPIRED, 0));
+            case CUT_OFF_IS_EXACT -> () -> builder.cutOffs.add(new EventId(0, SITE_B, fill.eventId().position() + 1));
+            case ORDER_TAKES_LOCAL_SHARE -> () -> expireOrderBesidePosting(5, Reason.NO_LOCAL_QUOTA);
+            case SOLD_OUT_IS_TRUE -> () -> expireOrderBesidePosting(0, Reason.SOLD_OUT);
+            case SOLD_OUT_POSTING_STAYS_CLOSED -> this::increaseSoldOutPosting;
             case HALT_STOPS_FILLS ->
                 () -> builder.incidents.halts().add(new Halt(RecordBuilder.BOND.id(), 0, Long.MAX_VALUE));
             case REPORT_SURVIVES -> builder.history::removeLast;
@@ -306,7 +344,7 @@ class FindingsTest {
             case CLOSE_ENDS_ORDERS ->
                 () -> {
                     builder.addEvent(builder.addUnshippedOrderReport(
-                            SITE_C, builder.sendOrder(SITE_C, 5), ReportType.RESTING, 0));
+                            SITE_C, sendDayOrder(SITE_C), ReportType.RESTING, 0));
                     builder.addEventWithoutReport(SITE_C, "VENUE_CLOSED", 0, 0, 0);
                 };
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
@@ -390,6 +428,25 @@ class FindingsTest {
         builder.addEvent(builder.addUnshippedOrderReport(SITE_A, unfilled, answer, 0), "ORDER_" + answer);
     }
 
+    private Order sendDayOrder(int site) {
+        return builder.sendRequest(builder.trader, site, Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5).withTimeInForce(TimeInForce.DAY));
+    }
+
+    private void expireOrderBesidePosting(long localShare, Reason reason) {
+        builder.shareOfSiteA = localShare;
+        builder.expiryReason = reason;
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, builder.sendOrder(SITE_A, 5), ReportType.EXPIRED, 0), "ORDER_EXPIRED");
+        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, post), ReportType.CANCELLED, 0);
+    }
+
+    private void increaseSoldOutPosting() {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+        builder.addAmend(SITE_A, post, 6, 6);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), post);
+    }
+
     private void fillSecondPostingFirst(long firstPrice) {
         builder.shareOfSiteA = 5;
         builder.postedPrice = firstPrice;
@@ -439,7 +496,9 @@ class FindingsTest {
                 Order.buy(1000, RecordBuilder.BOND, RecordBuilder.PRICE, 10).withTimeInForce(TimeInForce.FOK);
         Order half = Order.buy(whole.requestId(), RecordBuilder.BOND, RecordBuilder.PRICE, 5);
         builder.sendRequest(builder.trader, SITE_C, whole);
-        builder.addFill(SITE_C, half, post);
+        builder.unfilledQuantity = 5;
+        builder.addFill(SITE_C, whole, post);
+        builder.unfilledQuantity = 0;
         builder.retireSite(builder.addUnshippedFill(SITE_C, half, post));
         builder.addDealerReport(SITE_A, ReportType.IN_DOUBT, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
     }
@@ -460,7 +519,7 @@ class FindingsTest {
     }
 
     private Order restOrderAtRetiredSite() {
-        Order restingOrder = builder.sendOrder(SITE_C, 5);
+        Order restingOrder = sendDayOrder(SITE_C);
         builder.addEvent(builder.addUnshippedOrderReport(SITE_C, restingOrder, ReportType.RESTING, 0));
         builder.incidents.retirements().add(new Retirement(SITE_C, 0));
         return restingOrder;

@@ -59,6 +59,7 @@ final class RecordBuilder {
     long wallOffsetNanos;
     long timestampOffsetNanos;
     long shareOfSiteA;
+    long unfilledQuantity;
     long postedPrice = PRICE;
     Reason expiryReason = Reason.SITE_RETIRED;
     Reason dealerReason = Reason.NONE;
@@ -202,7 +203,7 @@ final class RecordBuilder {
 
     /** Adds a fill that only the trader receives, and that is not in the history. */
     Report addUnshippedFill(int site, Order order, Post post) {
-        return addUnshippedOrderReport(site, order, ReportType.FILL, order.quantity(), post.requestId());
+        return addUnshippedOrderReport(site, order, ReportType.FILL, order.quantity() - unfilledQuantity, post.requestId());
     }
 
     /** Retires the site of {@code firstVoidReport}. */
@@ -227,7 +228,7 @@ final class RecordBuilder {
                 ++nowNanos + timestampOffsetNanos,
                 type,
                 type == ReportType.EXPIRED ? expiryReason : Reason.NONE,
-                type != ReportType.RESTING,
+                type == ReportType.EXPIRED || filledQuantity == order.quantity(),
                 false,
                 false,
                 trader.accountId(),

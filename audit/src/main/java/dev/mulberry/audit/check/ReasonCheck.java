@@ -1,0 +1,128 @@
+package dev.mulberry.audit.check;
+
+import dev.mulberry.audit.record.Observation.Received;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/protocol.md. The recorder's
+ * requests are all valid and permitted, and it sends none after the close.
+ */
+final class ReasonCheck {
+    private final ShardRecord shard;
+    private final Set<Integer> haltedInstrumentIds;
+    private final Findings findings;
+    private final Set<Long> cancelTargetIds = new HashSet<>();
+    private final Set<Integer> massCancelledInstrumentIds = new HashSet<>();
+    private final long closeTimestamp;
+
+    ReasonCheck(ShardRecord shard, Set<Integer> haltedInstrumentIds, Findings findings) {
+        this.shard = shard;
+        this.haltedInstrumentIds = haltedInstrumentIds;
+        this.findings = findings;
+        closeTimestamp = shard.history().stream()
+                .filter(event -> event.type().equals("VENUE_CLOSED"))
+                .mapToLong(event -> event.timestamp())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    void checkReasons(Collection<RequestTrace> traces) {
+        for (RequestTrace trace : traces) {
+            if (trace.getRequest() instanceof Cancel cancel) {
+                cancelTargetIds.add(cancel.targetRequestId());
+            } else if (trace.getRequest() instanceof MassCancel massCancel) {
+                massCancelledInstrumentIds.add(getInstrumentId(massCancel));
+            }
+        }
+        traces.forEach(this::checkTrace);
+    }
+
+    private void checkTrace(RequestTrace trace) {
+        trace.rejections().forEach(rejected -> checkRefusal(trace, rejected.reason()));
+        for (Received answer : trace.getAnswers()) {
+            Report report = answer.report();
+            if (report.type() == ReportType.REJECTED) {
+                checkRefusal(trace, report.reason());
+            } else if (trace.getRequest() instanceof Order order && !shard.isVoid(report.eventId())) {
+                findings.verifyRule(
+                        Rule.ORDER_REPORT_IS_WELL_FORMED,
+                        hasFieldsOfOrder(report, order) && hasValidType(report, order, trace.getFirstCopy().site()),
+                        () -> report + " answers " + trace);
+            }
+        }
+    }
+
+    private void checkRefusal(RequestTrace trace, Reason reason) {
+        Request request = trace.getRequest();
+        boolean isPossible = switch (reason) {
+            case HALTED -> !(request instanceof Amend) && haltedInstrumentIds.contains(getInstrumentId(request));
+            case UNKNOWN_TARGET, STALE_AMEND -> request instanceof Amend;
+            case TARGET_CLOSED ->
+                request instanceof Amend
+                        || cancelTargetIds.contains(request.requestId())
+                        || massCancelledInstrumentIds.contains(getInstrumentId(request))
+                        || massCancelledInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
+            case SITE_RETIRED -> trace.copies().stream().anyMatch(copy -> shard.wasRetired(copy.site()));
+            // These have rules of their own.
+            case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
+            // These describe a node's state at one moment, which the record does not show.
+            case OVERLOADED, DISK_FULL, UNAVAILABLE, CLOCK_UNSYNCHRONIZED, NOT_CAUGHT_UP, OUTCOME_UNKNOWN, UNKNOWN_INSTRUMENT -> true;
+            default -> false;
+        };
+        findings.verifyRule(Rule.REFUSAL_REASON_IS_POSSIBLE, isPossible, () -> reason + " answers " + trace);
+    }
+
+    /** The survivor that expires a retired site's order may know the price of a fill instead of the limit. */
+    private static boolean hasFieldsOfOrder(Report report, Order order) {
+        return report.side() == order.side()
+                && report.instrumentId() == order.instrument().id()
+                && report.filledQuantity() + report.remainingQuantity() == order.quantity()
+                && (report.isFill() || report.price() == order.price() || report.reason() == Reason.SITE_RETIRED)
+                && report.terminal() == (report.type() == ReportType.EXPIRED || report.remainingQuantity() == 0);
+    }
+
+    private boolean hasValidType(Report report, Order order, int site) {
+        boolean isDayOrder = order.timeInForce() == TimeInForce.DAY;
+        return switch (report.type()) {
+            case FILL, QUEUED -> report.reason() == Reason.NONE;
+            case RESTING -> isDayOrder && report.reason() == Reason.NONE;
+            case EXPIRED ->
+                switch (report.reason()) {
+                    case SOLD_OUT, NO_LOCAL_QUOTA, OVERLOADED -> !isDayOrder;
+                    case HALTED ->
+                        report.timestamp() > closeTimestamp
+                                || (!isDayOrder && haltedInstrumentIds.contains(report.instrumentId()));
+                    case SITE_RETIRED -> shard.wasRetired(site);
+                    case QUANTITY_LIMIT -> RequestCheck.getMinQuantity(order) > 1;
+                    default -> false;
+                };
+            default -> false;
+        };
+    }
+
+    private static int getInstrumentId(Request request) {
+        Instrument instrument = switch (request) {
+            case Order order -> order.instrument();
+            case Post post -> post.instrument();
+            case Amend amend -> amend.instrument();
+            case Cancel cancel -> cancel.instrument();
+            case MassCancel massCancel -> massCancel.instrument();
+        };
+        return instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id();
+    }
+}
