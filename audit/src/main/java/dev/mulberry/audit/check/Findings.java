@@ -130,7 +130,7 @@ public final class Findings {
                 site,
                 List.of(
                         new PriorityCheck(site, cancelTimes, shortages, this),
- new SoldOutCheck(site, cancelTimes, shortages, this),
+                        new SoldOutCheck(site, cancelTimes, shortages, this),
                         new QuotaReachCheck(site, shard, this),
                         new MassCancelCheck(site, this)));
     }

@@ -75,7 +75,9 @@ final class HistoryCheck {
                         && LogPosition.getIncarnation(id.position()) == LogPosition.getIncarnation(cutOff.position()))
                 .findFirst()
                 .ifPresent(lastId -> findings.verifyRule(
-                        Rule.CUT_OFF_IS_EXACT, lastId.equals(cutOff), () -> "the cut-off is " + cutOff + ", expected " + lastId));
+                        Rule.CUT_OFF_IS_EXACT,
+                        lastId.equals(cutOff),
+                        () -> "the cut-off is " + cutOff + ", expected " + lastId));
     }
 
     private void checkRead(HistoryRead read) {

@@ -7,15 +7,13 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Side;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Rebuilds the books of one site from the history, in the order in which that site applied the events, and checks that
@@ -126,11 +124,13 @@ final class PriorityCheck implements SiteReplay.Listener {
     }
 
     private void checkFill(HistoryEvent fill, Posting posting) {
-        Optional<Posting> skipped = findUncancelledPosting(posting.book, fill, other -> PRIORITY.compare(other, posting) < 0);
+        Optional<Posting> skipped =
+                findUncancelledPosting(posting.book, fill, other -> PRIORITY.compare(other, posting) < 0);
         findings.verifyRule(
                 Rule.FILL_FOLLOWS_PRIORITY,
                 skipped.isEmpty() && !posting.presumedCancelled,
-                () -> fill + " took " + posting + skipped.map(other -> " before " + other).orElse(", which it had passed over"));
+                () -> fill + " took " + posting
+                        + skipped.map(other -> " before " + other).orElse(", which it had passed over"));
         findings.verifyRule(
                 Rule.FILL_IS_AT_POSTED_PRICE, fill.price() == posting.price, () -> fill + " took " + posting);
         posting.addShare(-fill.quantity());
@@ -139,9 +139,14 @@ final class PriorityCheck implements SiteReplay.Listener {
     private void checkExpiry(HistoryEvent expiry) {
         Shortage shortage = shortages.findShortage(expiry);
         if (shortage != null) {
-            Book book = new Book(expiry.book().instrumentId(), shortage.order().side() == Side.BUY ? Side.SELL : Side.BUY);
-            Optional<Posting> skipped = findUncancelledPosting(book, expiry, posting -> shortage.acceptsPrice(posting.price));
-            findings.verifyRule(Rule.ORDER_TAKES_LOCAL_SHARE, skipped.isEmpty(), () -> expiry + " of " + shortage + " left " + skipped);
+            Book book =
+                    new Book(expiry.book().instrumentId(), shortage.order().side() == Side.BUY ? Side.SELL : Side.BUY);
+            Optional<Posting> skipped =
+                    findUncancelledPosting(book, expiry, posting -> shortage.acceptsPrice(posting.price));
+            findings.verifyRule(
+                    Rule.ORDER_TAKES_LOCAL_SHARE,
+                    skipped.isEmpty(),
+                    () -> expiry + " of " + shortage + " left " + skipped);
         }
     }
 

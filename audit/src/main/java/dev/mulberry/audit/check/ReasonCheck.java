@@ -61,7 +61,9 @@ final class ReasonCheck {
             } else if (trace.getRequest() instanceof Order order && !shard.isVoid(report.eventId())) {
                 findings.verifyRule(
                         Rule.ORDER_REPORT_IS_WELL_FORMED,
-                        hasFieldsOfOrder(report, order) && hasValidType(report, order, trace.getFirstCopy().site()),
+                        hasFieldsOfOrder(report, order)
+                                && hasValidType(
+                                        report, order, trace.getFirstCopy().site()),
                         () -> report + " answers " + trace);
             }
         }
@@ -81,7 +83,13 @@ final class ReasonCheck {
             // These have rules of their own.
             case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
             // These describe a node's state at one moment, which the record does not show.
-            case OVERLOADED, DISK_FULL, UNAVAILABLE, CLOCK_UNSYNCHRONIZED, NOT_CAUGHT_UP, OUTCOME_UNKNOWN, UNKNOWN_INSTRUMENT -> true;
+            case OVERLOADED,
+                    DISK_FULL,
+                    UNAVAILABLE,
+                    CLOCK_UNSYNCHRONIZED,
+                    NOT_CAUGHT_UP,
+                    OUTCOME_UNKNOWN,
+                    UNKNOWN_INSTRUMENT -> true;
             default -> false;
         };
         findings.verifyRule(Rule.REFUSAL_REASON_IS_POSSIBLE, isPossible, () -> reason + " answers " + trace);

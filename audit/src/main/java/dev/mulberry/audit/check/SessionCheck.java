@@ -117,7 +117,9 @@ final class SessionCheck {
     /** For one event, a node of release 0.4.0 reports UNKNOWN_TARGET without a total, and a later one OUTCOME_UNKNOWN. */
     private static boolean isSameReport(Report first, Report second) {
         return first.equals(second)
-                || (first.eventId().equals(second.eventId()) && isInconclusiveCancel(first) && isInconclusiveCancel(second));
+                || (first.eventId().equals(second.eventId())
+                        && isInconclusiveCancel(first)
+                        && isInconclusiveCancel(second));
     }
 
     private static boolean isInconclusiveCancel(Report report) {

@@ -77,12 +77,14 @@ final class SoldOutCheck implements SiteReplay.Listener {
         if (shortage != null && shortage.reason() == Reason.SOLD_OUT) {
             NavigableSet<Posting> postings = getUnsoldPostings(
                     new Book(event.book().instrumentId(), shortage.order().side() == Side.BUY));
-            while (!postings.isEmpty() && cancelTimes.mayBeCancelled(postings.first().id(), event.timestamp())) {
+            while (!postings.isEmpty()
+                    && cancelTimes.mayBeCancelled(postings.first().id(), event.timestamp())) {
                 removePosting(postings.first().id());
             }
             findings.verifyRule(
                     Rule.SOLD_OUT_IS_TRUE,
-                    postings.isEmpty() || !shortage.acceptsPrice(postings.first().price()),
+                    postings.isEmpty()
+                            || !shortage.acceptsPrice(postings.first().price()),
                     () -> event + " of " + shortage + " ignores " + postings.first());
         }
     }

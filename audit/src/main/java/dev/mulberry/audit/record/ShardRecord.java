@@ -48,7 +48,10 @@ public record ShardRecord(
 
     /** Returns the instruments that any site halted at some time of the run. */
     public Set<Integer> findHaltedInstrumentIds() {
-        return history.stream().filter(event -> event.type().equals("TRADING_HALTED")).map(event -> event.book().instrumentId()).collect(Collectors.toSet());
+        return history.stream()
+                .filter(event -> event.type().equals("TRADING_HALTED"))
+                .map(event -> event.book().instrumentId())
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether {@code site} was retired during the run, even if it was then replaced. */

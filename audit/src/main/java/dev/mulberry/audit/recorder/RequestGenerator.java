@@ -88,14 +88,15 @@ final class RequestGenerator {
             addTarget(new Target(requestId, instrument, quantity));
         }
         return new Order(
-                requestId,
-                instrument,
-                drawSide(Side.BUY, Side.SELL),
-                drawPrice(),
-                quantity,
-                minQuantity,
-                timeInForce,
-                quotaWaitMillis).withPriceProtectionBps(drawPriceProtectionBps());
+                        requestId,
+                        instrument,
+                        drawSide(Side.BUY, Side.SELL),
+                        drawPrice(),
+                        quantity,
+                        minQuantity,
+                        timeInForce,
+                        quotaWaitMillis)
+                .withPriceProtectionBps(drawPriceProtectionBps());
     }
 
     /** Price levels are about 25 basis points apart. */

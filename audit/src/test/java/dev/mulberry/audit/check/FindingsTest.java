@@ -265,7 +265,8 @@ class FindingsTest {
 
     @ParameterizedTest
     @CsvSource({"900, false, true", "1100, false, false", "0, true, false"})
-    void acceptsPassingOverPostingOnlyShortlyBeforeItsUnsolicitedCancelAndForGood(long delayMillis, boolean filledLater, boolean valid) {
+    void acceptsPassingOverPostingOnlyShortlyBeforeItsUnsolicitedCancelAndForGood(
+            long delayMillis, boolean filledLater, boolean valid) {
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
@@ -294,10 +295,13 @@ class FindingsTest {
                 () -> cancelWithReason(builder.addPosting(SITE_A, 5), Reason.UNKNOWN_TARGET, 0);
             case AMEND_REASON_IS_TRUE -> () -> rejectAmend(Reason.STALE_AMEND);
             case ORDER_TOTAL_IS_EXACT -> () -> cancelWithReason(order, Reason.TARGET_CLOSED, 0);
-            case REFUSAL_REASON_IS_POSSIBLE -> () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.TARGET_CLOSED);
+            case REFUSAL_REASON_IS_POSSIBLE ->
+                () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.TARGET_CLOSED);
             case ORDER_REPORT_IS_WELL_FORMED ->
-                () -> builder.addEvent(builder.addUnshippedOrderReport(SITE_C, builder.sendOrder(SITE_C, 5), ReportType.EXPIRED, 0));
-            case CUT_OFF_IS_EXACT -> () -> builder.cutOffs.add(new EventId(0, SITE_B, fill.eventId().position() + 1));
+                () -> builder.addEvent(
+                        builder.addUnshippedOrderReport(SITE_C, builder.sendOrder(SITE_C, 5), ReportType.EXPIRED, 0));
+            case CUT_OFF_IS_EXACT ->
+                () -> builder.cutOffs.add(new EventId(0, SITE_B, fill.eventId().position() + 1));
             case ORDER_TAKES_LOCAL_SHARE -> () -> expireOrderBesidePosting(5, Reason.NO_LOCAL_QUOTA);
             case SOLD_OUT_IS_TRUE -> () -> expireOrderBesidePosting(0, Reason.SOLD_OUT);
             case SOLD_OUT_POSTING_STAYS_CLOSED -> this::increaseSoldOutPosting;
@@ -343,8 +347,8 @@ class FindingsTest {
             case MASS_CANCEL_SPARES_LATER_ONES -> this::cancelPostingByEarlierMassCancel;
             case CLOSE_ENDS_ORDERS ->
                 () -> {
-                    builder.addEvent(builder.addUnshippedOrderReport(
-                            SITE_C, sendDayOrder(SITE_C), ReportType.RESTING, 0));
+                    builder.addEvent(
+                            builder.addUnshippedOrderReport(SITE_C, sendDayOrder(SITE_C), ReportType.RESTING, 0));
                     builder.addEventWithoutReport(SITE_C, "VENUE_CLOSED", 0, 0, 0);
                 };
             case CLOCK_WITHIN_BOUND -> () -> fillWithClockOffsets(Duration.ofMillis(-601), Duration.ZERO);
@@ -429,14 +433,20 @@ class FindingsTest {
     }
 
     private Order sendDayOrder(int site) {
-        return builder.sendRequest(builder.trader, site, Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5).withTimeInForce(TimeInForce.DAY));
+        return builder.sendRequest(
+                builder.trader,
+                site,
+                Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5)
+                        .withTimeInForce(TimeInForce.DAY));
     }
 
     private void expireOrderBesidePosting(long localShare, Reason reason) {
         builder.shareOfSiteA = localShare;
         builder.expiryReason = reason;
         Post post = builder.addPosting(SITE_A, 5);
-        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, builder.sendOrder(SITE_A, 5), ReportType.EXPIRED, 0), "ORDER_EXPIRED");
+        builder.addEvent(
+                builder.addUnshippedOrderReport(SITE_A, builder.sendOrder(SITE_A, 5), ReportType.EXPIRED, 0),
+                "ORDER_EXPIRED");
         builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, post), ReportType.CANCELLED, 0);
     }
 

@@ -203,7 +203,8 @@ final class RecordBuilder {
 
     /** Adds a fill that only the trader receives, and that is not in the history. */
     Report addUnshippedFill(int site, Order order, Post post) {
-        return addUnshippedOrderReport(site, order, ReportType.FILL, order.quantity() - unfilledQuantity, post.requestId());
+        return addUnshippedOrderReport(
+                site, order, ReportType.FILL, order.quantity() - unfilledQuantity, post.requestId());
     }
 
     /** Retires the site of {@code firstVoidReport}. */
