@@ -132,7 +132,7 @@ public final class Findings {
                         new PriorityCheck(site, cancelTimes, shortages, this),
                         new SoldOutCheck(site, cancelTimes, shortages, this),
                         new QuotaReachCheck(site, shard, this),
-                        new MassCancelCheck(site, this)));
+                        new MassCancelCheck(site, history, this)));
     }
 
     private Tally getTally(Rule rule) {

@@ -207,7 +207,12 @@ final class FixCheck {
             case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> countOutcomes(answers, ExecType.REPLACED);
             default -> answers.size();
         };
-        findings.verifyRule(Rule.FIX_REQUEST_HAS_ONE_OUTCOME, outcomeCount == 1, () -> request + " got " + answers + ", and is the target of " + streamAnswers(OrigClOrdID.FIELD, request.getText(ClOrdID.FIELD)).toList());
+        findings.verifyRule(
+                Rule.FIX_REQUEST_HAS_ONE_OUTCOME,
+                outcomeCount == 1,
+                () -> request + " got " + answers + ", and is the target of "
+                        + streamAnswers(OrigClOrdID.FIELD, request.getText(ClOrdID.FIELD))
+                                .toList());
     }
 
     private static long countOutcomes(List<Fields> answers, char successType) {

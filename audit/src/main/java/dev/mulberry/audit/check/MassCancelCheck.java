@@ -37,14 +37,23 @@ final class MassCancelCheck implements SiteReplay.Listener {
     /** The first copy of each mass cancel, in the order of this site. */
     private final Map<Scope, List<Application>> massCancelsByScope = new HashMap<>();
 
+    /** Another site may have learnt of a mass cancel from a copy that is older than the first one of this site. */
+    private final Map<RequestName, Long> firstTimestampsByMassCancel = new HashMap<>();
+
     private final Map<Scope, List<Rules3MassCancel>> rules3MassCancelsByScope = new HashMap<>();
     private final List<Application> postingCloses = new ArrayList<>();
     private long sequence;
     private long siteTimestamp;
 
-    MassCancelCheck(int site, Findings findings) {
+    MassCancelCheck(int site, List<HistoryEvent> history, Findings findings) {
         this.site = site;
         this.findings = findings;
+        for (HistoryEvent event : history) {
+            if (event.type().equals("MASS_CANCELLED")) {
+                firstTimestampsByMassCancel.putIfAbsent(
+                        new RequestName(event.accountId(), event.requestId()), event.timestamp());
+            }
+        }
     }
 
     @Override
@@ -113,7 +122,9 @@ final class MassCancelCheck implements SiteReplay.Listener {
         if (isLocal(start.event())) {
             return start.sequence() < massCancel.sequence() && leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS;
         }
-        return leadNanos < 0 && massCancel.event().type().equals("MASS_CANCELLED");
+        RequestName name = new RequestName(
+                massCancel.event().accountId(), massCancel.event().requestId());
+        return start.event().timestamp() < firstTimestampsByMassCancel.getOrDefault(name, Long.MIN_VALUE);
     }
 
     /** A lower id may be that of a request which the same session had in flight. */

@@ -279,6 +279,21 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsFillAfterMassCancelOnlyIfPostingFollowsAnEarlierCopy(boolean hasEarlierCopy) {
+        if (hasEarlierCopy) {
+            builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        }
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(hasEarlierCopy ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
