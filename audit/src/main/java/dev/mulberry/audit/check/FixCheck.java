@@ -64,6 +64,9 @@ final class FixCheck {
                 });
         Map<String, List<Fields>> answersByClOrdId = groupByTag(session.answers().stream(), ClOrdID.FIELD);
         Map<String, List<Fields>> answersByQuoteId = groupByTag(session.answers().stream(), QuoteID.FIELD);
+        // A cancel can overtake a new order, whose only outcome then carries the ClOrdID of that cancel.
+        Map<String, List<Fields>> cancelsByTarget =
+                groupByTag(streamAnswers(ExecType.FIELD, ExecType.CANCELED), OrigClOrdID.FIELD);
         for (Fields request : session.requests()) {
             if (isQuote(request)) {
                 String quoteId = request.getText(QuoteID.FIELD);
@@ -71,7 +74,12 @@ final class FixCheck {
                 checkQuoteFills(request, answersByClOrdId.getOrDefault(quoteId, List.of()));
             } else {
                 List<Fields> answers = answersByClOrdId.getOrDefault(request.getText(ClOrdID.FIELD), List.of());
-                checkOutcome(request, answers);
+                boolean unacknowledged = answers.isEmpty() && request.hasValue(MsgType.FIELD, MsgType.ORDER_SINGLE);
+                checkOutcome(
+                        request,
+                        unacknowledged
+                                ? cancelsByTarget.getOrDefault(request.getText(ClOrdID.FIELD), List.of())
+                                : answers);
                 checkContradiction(request, answers);
             }
         }

@@ -294,6 +294,16 @@ class FindingsTest {
                 .isEqualTo(hasEarlierCopy ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
     }
 
+    @Test
+    void acceptsUnacknowledgedFixOrderOnlyIfItsCancelEndedIt() {
+        builder.fix.requests.add("35=D|11=8|54=1|38=2");
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);
+
+        builder.fix.requests.add("35=F|11=9|41=8|54=1");
+        builder.fix.answers.add("35=8|11=9|41=8|37=80|150=4|38=2|14=0|151=0");
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
