@@ -80,3 +80,17 @@ resting, small orders pile up behind postings that they cannot fill, and every r
 Three engines did not finish 360,000 such requests in 100 s. Each tree node now also holds the smallest valid fill in its
 subtree, and an order is skipped when a larger one with a better limit has just failed. The same load takes 5.3 µs per
 request and site.
+
+## Packing blocks before compression
+
+A node's 64 engines with 500,000 postings are 300 MB of blocks, four fifths of it zero bytes, and Zstandard takes about 2 ns for each byte.
+Snapshot format 3 removes the zero bytes first, with one bit-extraction instruction per cell. CPU time to write all 64 snapshots, in seven
+rounds of two processes that ran at the same time:
+
+| Blocks | ms | MB |
+|---|---|---|
+| Compressed | 671 to 919 | 45 |
+| **Packed, then compressed** | 321 to 640 | 43 |
+
+Reading takes the same time. In a prototype, level -3 alone saved 15% of the time and wrote half as much again, and packing alone wrote 57 MB.
+The disk is shared with commits, so we kept the smaller output.

@@ -8,7 +8,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a snapshot of any format into the parts of a {@link StateStore} that have the same names. */
@@ -17,7 +17,11 @@ final class SnapshotReader {
 
     private final StateStore store;
     private final DataInputStream data;
-    private final ByteBuffer blockBytes = StateSnapshot.allocateBlockBuffer();
+    private final ByteBuffer blockBytes =
+            ByteBuffer.allocate(Table.MAX_BLOCK_LONGS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private final long[] block = new long[Table.MAX_BLOCK_LONGS];
+    private final BlockPacker packer = new BlockPacker();
+    private boolean hasPackedBlocks;
 
     private interface CellSource {
         long readCell() throws IOException;
@@ -38,6 +42,7 @@ final class SnapshotReader {
         if (version <= PositionalLayout.LAST_FORMAT_VERSION) {
             readPositionalParts(PositionalLayout.load(version));
         } else {
+            hasPackedBlocks = true;
             readNamedParts();
         }
         return version;
@@ -111,12 +116,25 @@ final class SnapshotReader {
             if (index < 0 || index > MAX_BLOCK_INDEX) {
                 throw new IOException("engine snapshot has block index " + index + ", outside 0.." + MAX_BLOCK_INDEX);
             }
-            data.readFully(blockBytes.array(), blockBytes.arrayOffset(), rowsPerBlock * storedWidth * Long.BYTES);
-            LongBuffer cells = blockBytes.asLongBuffer();
+            readBlock(rowsPerBlock * storedWidth, storedWidth);
             for (int rowInBlock = 0; rowInBlock < rowsPerBlock; rowInBlock += rowsPerCopy) {
                 int row = index * rowsPerBlock + rowInBlock;
-                cells.get(table.getWritablePage(row), table.getOffset(row), rowsPerCopy * storedWidth);
+                System.arraycopy(
+                        block,
+                        rowInBlock * storedWidth,
+                        table.getWritablePage(row),
+                        table.getOffset(row),
+                        rowsPerCopy * storedWidth);
             }
+        }
+    }
+
+    private void readBlock(int cellCount, int width) throws IOException {
+        if (hasPackedBlocks) {
+            packer.readBlock(data, block, cellCount, width);
+        } else {
+            data.readFully(blockBytes.array(), blockBytes.arrayOffset(), cellCount * Long.BYTES);
+            blockBytes.asLongBuffer().get(block, 0, cellCount);
         }
     }
 

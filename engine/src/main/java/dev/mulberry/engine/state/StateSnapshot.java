@@ -3,8 +3,6 @@ package dev.mulberry.engine.state;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -80,10 +78,6 @@ public final class StateSnapshot implements AutoCloseable {
         }
     }
 
-    static ByteBuffer allocateBlockBuffer() {
-        return ByteBuffer.allocate(Table.MAX_BLOCK_LONGS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
     private static <T, C> List<Named<C>> captureParts(SortedMap<String, T> parts, Function<T, C> capture) {
         return parts.entrySet().stream()
                 .map(part -> new Named<>(part.getKey(), capture.apply(part.getValue())))
@@ -111,7 +105,7 @@ public final class StateSnapshot implements AutoCloseable {
     }
 
     private void writeTables(DataOutputStream data) throws IOException {
-        ByteBuffer bytes = allocateBlockBuffer();
+        BlockPacker packer = new BlockPacker();
         long[] block = new long[Table.MAX_BLOCK_LONGS];
         data.writeInt(tables.size());
         for (Named<TableCapture> namedTable : tables) {
@@ -121,8 +115,7 @@ public final class StateSnapshot implements AutoCloseable {
             for (int index = 0; index < table.getBlockCount(); index++) {
                 if (table.readBlock(index, block)) {
                     data.writeInt(index);
-                    bytes.asLongBuffer().put(block);
-                    data.write(bytes.array(), bytes.arrayOffset(), table.getBlockLongs() * Long.BYTES);
+                    packer.writeBlock(block, table.getBlockLongs(), table.getWidth(), data);
                 }
             }
             table.close();
