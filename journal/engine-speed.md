@@ -143,3 +143,39 @@ effect on latency was not measured alone.
 The same exercise shows that the engine allocates nothing in a minute of steady state. A busy shard did allocate: requests expire a
 second's worth at a time, and a table kept only one of the freed pages. A fixed limit of 64 spare pages was wrong too, because every
 shard that had once been hot would have kept them. The limit now follows the table's size.
+
+## A third attempt
+
+The goal was again half the time, by a ledger with one record per book. **It was missed: the gain is about 6%**, and the rules of
+version 4 had added at least as much. We did not build that ledger. We first tried each of its three mechanisms alone (fewer dependent
+misses, loads in batches, and fewer instructions per cell), and none gained over 9%.
+
+The replay was 8 s of `open` under ZGC on huge pages, with the builds alternating in one JVM. Requests were retained for 2 s instead of 20,
+because shorter logs never evict any. The host's load was 30 to 120 on 32 cores, and one build took from 1.6 to 3.2 µs per request.
+Three copies of one build agreed within 1.4%.
+
+| Change | Time, one figure per round | Kept |
+|---|---|---|
+| Another site's park or release skips the book | -1.8%, -1.8% | Yes |
+| Reads of postings and tree entries have no branch | -1.2%, -1.6% | Yes |
+| One index search per fill, amend and release; one page lookup per root prefetch | -2.3%, -1.1%, -0.7%, -1.9% | Yes |
+| Two evictions per request instead of 32 | -1.0%, -0.9%, -0.5%, -0.6% | Yes |
+| A direct map from instrument to book | +0.4%, +0.3% | No |
+| With it, an imported event loads its book and its posting together | -0.4%, -1.4% | No |
+| Evictions prefetch their accounts | +0.6%, +1.2% | No |
+| The forecast resolves its row once and has no branch on the site | +0.8%, +0.9% | No |
+| Prefetching in three passes, over one entry, 1.5 KB or 6 KB (one round each) | -0.6%, -1.3%, -4.1% | No: a second parser |
+| Pages of 1 MiB | -1.3%, -0.5% | No |
+| Every page allocated in full, so that no read has a branch | -3.0 to -5.6% | No: hundreds of MB more |
+| One flat array per table | -8.8%, -7.3%, -7.3% | No: growth copies the table on the loop |
+
+We guessed twice that one cause dominated, first instructions and then dependent misses, and both guesses were wrong. With 128 instruments,
+a follower still takes 1.2 to 1.8 µs, and no method has over 6% of that. In C, a dependent read took 280 ns and each further line in
+flight 15 to 30 ns, so the prefetch passes cost 18% to save 22%. In separate processes, the parallel collector was about 10% faster than
+ZGC, whose barrier runs for every reference on the way to a cell. The default inlining limits and Agrona without bounds checks changed nothing.
+A throw-away ledger with flat arrays and no validation had been 2.6 times faster, so its gain must be the product of many such factors.
+Getting it means rewriting the engine's object graph as a whole, not only its books.
+
+Time per millisecond of the log showed one thing that means hide. Every second, all shards evicted that second's requests together,
+and the time of that 50 ms rose from about 340 to 420-460 µs per ms. With two evictions per request it stays under 380. The first parking
+reviews, 2 s after the open, still raise it to about 500 for a quarter of a second.
