@@ -25,5 +25,12 @@
       <groupId>dev.mulberry</groupId>
       <artifactId>mulberry-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.mulberry</groupId>
+      <artifactId>mulberry-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

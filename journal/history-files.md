@@ -25,3 +25,13 @@
 | No compression (later series) | 63, 56, 38 | 55.9 |
 
 The aim was to halve the cost, and it was missed: the gain is about 18% in the two quiet runs and none in the third. I expected the negative levels to be several times faster, but every level that stays under 30 bytes spends about 100 ns on these short repetitive records, so level 1 stayed. A longer minimum match and smaller hash tables gained nothing.
+
+**Block format 2: no compression.** The compressor spent its time removing what we had added. The planes repeat the timestamp and keys that every event already holds, and 8 of an event's 28 bytes are a timestamp that is almost the previous one's. The engine now supplies a packer that stores a timestamp difference and derives the keys when it reads. These are the events of 8 s of `open` at 150,000 orders/s, in six rounds of two processes that ran at the same time:
+
+| Body | ns per event | Stored bytes per event |
+|---|---|---|
+| Planes, compressed | 170 to 245 | 21.1 |
+| **Packed** | 35 to 53 | 22.5 |
+| Packed and compressed (`compress_history`) | 101 to 179 | 13.0 |
+
+By arithmetic, nine nodes at the peak save half a core. The workload's request ids are short. Ids from a microsecond clock add about 5 bytes each, part of which compression would remove; we did not measure that.

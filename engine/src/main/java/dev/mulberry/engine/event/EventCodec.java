@@ -26,9 +26,9 @@ public final class EventCodec {
 
     private static final int FORMAT_VERSION = 1;
     private static final int LENGTH_BITS = 12;
-    private static final int TYPE_OFFSET = 2;
+    static final int TYPE_OFFSET = 2;
     private static final int TIMESTAMP_OFFSET = 3;
-    private static final int HEADER_BYTES = 11;
+    static final int HEADER_BYTES = 11;
     private static final int WALL_UNIT_BITS = 16;
     private static final int MALFORMED = Integer.MAX_VALUE;
 
@@ -87,8 +87,6 @@ public final class EventCodec {
     /** Encodes {@code event} at {@code offset} and returns its length. It may overwrite the 7 bytes that follow. */
     public static int encode(Event event, MutableDirectBuffer buffer, int offset) {
         EventType type = event.getType();
-        buffer.putByte(offset + TYPE_OFFSET, type.getCode());
-        buffer.putLong(offset + TIMESTAMP_OFFSET, event.getTimestamp(), ByteOrder.LITTLE_ENDIAN);
         event.values[Event.WALL_LEAD_SLOT] = (event.getTimestamp() - event.getWallNanos()) >>> WALL_UNIT_BITS;
         int position = offset + HEADER_BYTES;
         for (int slot : SLOTS_BY_CODE[type.getCode()]) {
@@ -98,7 +96,7 @@ public final class EventCodec {
             position = writeVarint(buffer, position, event.items[slot]);
         }
         int length = position - offset;
-        buffer.putShort(offset, (short) ((FORMAT_VERSION << LENGTH_BITS) | length), ByteOrder.LITTLE_ENDIAN);
+        writeHeader(buffer, offset, length, type.getCode(), event.getTimestamp());
         event.setEncoding(buffer, offset, length);
         return length;
     }
@@ -126,6 +124,12 @@ public final class EventCodec {
         }
         event.setEncoding(buffer, offset, end - offset);
         return position == end;
+    }
+
+    static void writeHeader(MutableDirectBuffer buffer, int offset, int length, byte typeCode, long timestamp) {
+        buffer.putShort(offset, (short) ((FORMAT_VERSION << LENGTH_BITS) | length), ByteOrder.LITTLE_ENDIAN);
+        buffer.putByte(offset + TYPE_OFFSET, typeCode);
+        buffer.putLong(offset + TIMESTAMP_OFFSET, timestamp, ByteOrder.LITTLE_ENDIAN);
     }
 
     private static int writeVarint(MutableDirectBuffer buffer, int offset, long value) {

@@ -2,13 +2,26 @@ package dev.mulberry.engine.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.storage.ManualExecutor;
+import dev.mulberry.storage.RunningHash;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryQuery;
+import dev.mulberry.storage.history.HistorySettings;
+import dev.mulberry.storage.history.IndexAndHash;
+import dev.mulberry.storage.history.OriginLog;
+import dev.mulberry.storage.history.ShardHistory;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventCodecTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -55,6 +68,48 @@ class EventCodecTest {
         int length = EventCodec.encode(event, buffer, 0);
 
         assertThat(HexFormat.of().formatHex(buffer.byteArray(), 0, length)).isEqualTo("0f101b01000500000000000302ac02");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyReturnsEveryEventWithItsKeysFromPackedBlocks(boolean compress) throws IOException {
+        ManualExecutor executor = new ManualExecutor();
+        HistorySettings settings = new HistorySettings(8192, 2, 1 << 20, 0).withEncoding(new HistoryPacker(), compress);
+        OriginLog log = ShardHistory.open(
+                        new MemoryFileSystem(), executor, settings, 0, List.of(IndexAndHash.START), () -> {})
+                .getLog(0);
+        List<EventType> types = List.of(EventType.values());
+        List<String> expected = new ArrayList<>();
+        for (int index = 1; index <= 500; index++) {
+            Event event = createRandomEvent(types.get(index % types.size()));
+            long hash = RunningHash.extend(log.getRunningHash(), buffer, 0, EventCodec.encode(event, buffer, 0));
+            HistoryEvent appended =
+                    HistoryPacker.describeEvent(event, new HistoryEvent()).setPosition(index, hash);
+            log.append(appended);
+            expected.add(formatEvent(appended));
+            executor.runPendingTasks();
+        }
+
+        List<String> actual = new ArrayList<>();
+        for (int index = 1; index <= expected.size(); index++) {
+            log.read(
+                    HistoryQuery.ofRange(index, index, EventCodec.MAX_EVENT_BYTES),
+                    page -> actual.add(formatEvent(page.getEvent(0))));
+            executor.runPendingTasks();
+        }
+
+        assertThat(log.readRecent(200, new HistoryEvent())).isFalse();
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    private static String formatEvent(HistoryEvent event) {
+        return "%x %x %d %d %d"
+                .formatted(
+                        event.getRunningHash(),
+                        event.getTimestamp(),
+                        event.getFirstAccount(),
+                        event.getSecondAccount(),
+                        event.getInstrument());
     }
 
     private Event createRandomEvent(EventType type) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.engine.event.HistoryPacker;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
@@ -52,8 +53,10 @@ final class ReplicaHistory {
         this.replica = replica;
         this.fileSystem = host.getStorage().getFileSystem();
         this.executor = host.getLoopContext().getBackgroundExecutor();
-        this.settings = HistorySettings.DEFAULT.scaleDown(
-                host.getNodeContext().getSettings().bufferScale());
+        this.settings = HistorySettings.DEFAULT
+                .withEncoding(
+                        new HistoryPacker(), host.getNodeContext().getSettings().compressHistory())
+                .scaleDown(host.getNodeContext().getSettings().bufferScale());
         this.requiredIndexes = new long[positions.size()];
         this.files = openFiles(positions);
     }

@@ -15,6 +15,8 @@ import java.time.Duration;
  *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
  *     on for dedicated machines. See journal/failure-detection.md
  * @param heapBytes the size of the Java heap, from which the limits on clients' memory follow
+ * @param compressHistory whether history blocks are also compressed. That saves 40% of their disk space. It is off because
+ *     it triples the CPU time of writing them; turn it on where disk is scarcer than cores. See journal/history-files.md
  */
 public record NodeSettings(
         int shardLoopCount,
@@ -24,7 +26,8 @@ public record NodeSettings(
         Duration historyRetention,
         boolean backgroundApply,
         boolean fastFailureDetection,
-        long heapBytes) {
+        long heapBytes,
+        boolean compressHistory) {
     public static final long DEFAULT_HEAP_BYTES = 2560L << 20;
 
     public NodeSettings(
@@ -43,7 +46,8 @@ public record NodeSettings(
                 historyRetention,
                 backgroundApply,
                 fastFailureDetection,
-                DEFAULT_HEAP_BYTES);
+                DEFAULT_HEAP_BYTES,
+                /* compressHistory= */ false);
     }
 
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {

@@ -5,6 +5,7 @@ import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.HistoryPacker;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
@@ -162,12 +163,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void onEvent(int origin, long index, long runningHash, Event event) {
         replica.appendEvent(
-                origin,
-                historyEvent
-                        .setPosition(index, runningHash)
-                        .setTimestamp(event.getTimestamp())
-                        .setKeys(event.getAccountId(), event.getPostingAccountId(), event.getInstrumentId())
-                        .setBytes(event.getBuffer(), event.getOffset(), event.getLength()));
+                origin, HistoryPacker.describeEvent(event, historyEvent).setPosition(index, runningHash));
         for (ShardService service : services) {
             service.onEvent(origin, index, runningHash, event);
         }

@@ -136,6 +136,7 @@ final class ConfigurationReader {
                 section.getInt("heap_mib", 2560, 256, 1 << 20),
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
+                section.getBoolean("compress_history", false),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", coreCount == 1 ? 0 : 60, 0, 600)),
                 Duration.of(section.getInt("batch_interval_micros", 0, 0, 10_000), ChronoUnit.MICROS),
                 section.getStrings("jvm_options"));

@@ -21,6 +21,7 @@ public record NodeResources(
         int heapMebibytes,
         int logMebibytes,
         Duration historyRetention,
+        boolean compressHistory,
         Duration maxWarmUpTime,
         Duration batchInterval,
         List<String> extraJvmOptions) {
@@ -59,7 +60,8 @@ public record NodeResources(
                 historyRetention,
                 backgroundApply,
                 fastFailureDetection,
-                (long) heapMebibytes << 20);
+                (long) heapMebibytes << 20,
+                compressHistory);
     }
 
     /** Returns the number of loops on the order path, which is all but the control loop. */

@@ -38,8 +38,8 @@ final class BlockCursor implements Closeable {
         return new KeyFilter(readSection(BlockHeader.SIZE_BYTES, header.getFilterBytes(), header.filterChecksum()));
     }
 
-    EventBatch readEvents(BlockHeader header) throws IOException {
-        return BlockCodec.decodeBlock(header, readBody(header));
+    EventBatch readEvents(BlockHeader header, EventPacker packer) throws IOException {
+        return BlockCodec.decodeBlock(header, readBody(header), packer);
     }
 
     /** Verifies the current block's checksums without decompressing it. */

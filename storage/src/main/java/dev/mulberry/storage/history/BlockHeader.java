@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * The header of a stored block, which a key filter and the compressed body follow.
+ * The header of a stored block, which a key filter and the body follow.
  *
+ * @param hasPlanes whether the block has format 1, whose body is that of {@link PlanePacker}
  * @param previous the log's position before the block's first event
  * @param last the log's position at the block's last event
+ * @param uncompressedBytes the size of the body before compression, or {@link #NOT_COMPRESSED}
  */
 record BlockHeader(
+        boolean hasPlanes,
         IndexAndHash previous,
         IndexAndHash last,
         long lastTimestamp,
@@ -19,13 +22,18 @@ record BlockHeader(
         int uncompressedBytes,
         int bodyBytes,
         int bodyChecksum) {
-    private static final FormatHeader FORMAT = new FormatHeader(
+    private static final FormatHeader FORMAT_1 = new FormatHeader(
             "history block", 0x4B4C424D, 1, 2 * IndexAndHash.SIZE_BYTES + Long.BYTES + 4 * Integer.BYTES);
-    static final int SIZE_BYTES = FORMAT.getSizeBytes();
+    private static final FormatHeader FORMAT_2 =
+            new FormatHeader("history block", 0x324C424D, 2, FORMAT_1.fieldBytes());
+    static final int SIZE_BYTES = FORMAT_1.getSizeBytes();
+    static final int NOT_COMPRESSED = 0;
 
     static BlockHeader readFrom(StorageFile file, long position) throws IOException {
-        ByteBuffer fields = FORMAT.readFields(file, position);
+        ByteBuffer format2Fields = FORMAT_2.decodeFields(file.readExactly(position, SIZE_BYTES), 0, SIZE_BYTES);
+        ByteBuffer fields = format2Fields != null ? format2Fields : FORMAT_1.readFields(file, position);
         return new BlockHeader(
+                format2Fields == null,
                 IndexAndHash.decode(fields),
                 IndexAndHash.decode(fields),
                 fields.getLong(),
@@ -36,12 +44,17 @@ record BlockHeader(
     }
 
     void encode(byte[] target) {
-        ByteBuffer fields = FORMAT.beginEncoding(FORMAT.allocateBuffer());
+        FormatHeader format = hasPlanes ? FORMAT_1 : FORMAT_2;
+        ByteBuffer fields = format.beginEncoding(format.allocateBuffer());
         previous.encode(fields);
         last.encode(fields);
         fields.putLong(lastTimestamp).putInt(filterChecksum);
         fields.putInt(uncompressedBytes).putInt(bodyBytes).putInt(bodyChecksum);
-        FORMAT.finishEncoding(fields, target);
+        format.finishEncoding(fields, target);
+    }
+
+    boolean isCompressed() {
+        return uncompressedBytes != NOT_COMPRESSED;
     }
 
     int getEventCount() {

@@ -22,22 +22,24 @@ final class LogRecovery {
     }
 
     private final SegmentDirectory directory;
+    private final HistorySettings settings;
     private final List<Segment> segments;
     private final HistoryEvent event = new HistoryEvent();
 
-    LogRecovery(SegmentDirectory directory) {
+    LogRecovery(SegmentDirectory directory, HistorySettings settings) {
+        this.settings = settings;
         this.directory = directory;
         segments = directory.getSegments();
     }
 
     /** Returns the position at which the log now ends: {@code expected}, or an earlier one. */
-    IndexAndHash recoverLog(IndexAndHash expected, long verifiedBytes) throws IOException {
+    IndexAndHash recoverLog(IndexAndHash expected) throws IOException {
         while (!segments.isEmpty() && segments.getLast().previous().index() > expected.index()) {
             directory.deleteLastSegment();
         }
         IndexAndHash end = IndexAndHash.START;
         if (!segments.isEmpty()) {
-            long budgetBytes = directory.hasDamageMarker() ? Long.MAX_VALUE : verifiedBytes;
+            long budgetBytes = directory.hasDamageMarker() ? Long.MAX_VALUE : settings.verifiedBytes();
             Prefix prefix = findIntactPrefix(expected.index(), budgetBytes);
             if (prefix.getLastIndex() < expected.index()) {
                 quarantineSuffix(prefix);
@@ -91,7 +93,7 @@ final class LogRecovery {
             if (header.last().index() <= lastIndex) {
                 cursor.advance(header);
             } else {
-                EventBatch block = cursor.readEvents(header);
+                EventBatch block = cursor.readEvents(header, settings.packer());
                 for (int row = 0; row < lastIndex - header.previous().index(); row++) {
                     partialBlock.add(block.getEvent(row, event));
                 }
@@ -122,7 +124,7 @@ final class LogRecovery {
         Segment segment = prefix.fileBytes == 0
                 ? segments.getLast()
                 : new Segment(prefix.position, partialBlock.getEvent(0, event).getTimestamp());
-        DirectBuffer stored = BlockCodec.encodeBlock(prefix.position, partialBlock);
+        DirectBuffer stored = BlockCodec.encodeBlock(prefix.position, partialBlock, settings);
         directory.installSegment(segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
         return partialBlock.getLastPosition();
     }

@@ -21,7 +21,7 @@ final class StoredLog {
 
     private final SegmentDirectory directory;
     private final List<Segment> segments;
-    private final int segmentBytes;
+    private final HistorySettings settings;
     private IndexAndHash lastPosition;
     /** The last segment, open only while it has unsynced blocks. */
     private @Nullable StorageFile unsyncedFile;
@@ -32,8 +32,8 @@ final class StoredLog {
     StoredLog(SegmentDirectory directory, HistorySettings settings, IndexAndHash expected) throws IOException {
         this.directory = directory;
         segments = directory.getSegments();
-        segmentBytes = settings.segmentBytes();
-        lastPosition = new LogRecovery(directory).recoverLog(expected, settings.verifiedBytes());
+        this.settings = settings;
+        lastPosition = new LogRecovery(directory, settings).recoverLog(expected);
     }
 
     IndexAndHash getStartPosition() {
@@ -45,12 +45,12 @@ final class StoredLog {
     }
 
     void appendBlock(EventBatch block) throws IOException {
-        if (segments.isEmpty() || getWritableFile().getSizeBytes() >= segmentBytes) {
+        if (segments.isEmpty() || getWritableFile().getSizeBytes() >= settings.segmentBytes()) {
             syncBlocks();
             directory.startSegment(new Segment(
                     lastPosition, block.getEvent(0, new HistoryEvent()).getTimestamp()));
         }
-        DirectBuffer stored = BlockCodec.encodeBlock(lastPosition, block);
+        DirectBuffer stored = BlockCodec.encodeBlock(lastPosition, block, settings);
         StorageFile file = getWritableFile();
         file.write(file.getSizeBytes(), stored.byteArray(), 0, stored.capacity());
         lastPosition = block.getLastPosition();
@@ -162,7 +162,7 @@ final class StoredLog {
 
     private EventBatch readEvents(BlockCursor cursor, BlockHeader header) throws IOException {
         if (lastDecodedBlock == null || !lastDecodedBlock.header.equals(header)) {
-            lastDecodedBlock = new DecodedBlock(header, cursor.readEvents(header));
+            lastDecodedBlock = new DecodedBlock(header, cursor.readEvents(header, settings.packer()));
         }
         return lastDecodedBlock.events;
     }
