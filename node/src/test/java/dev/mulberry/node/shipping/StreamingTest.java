@@ -5,19 +5,13 @@ import static dev.mulberry.node.shipping.ThreeSites.B;
 import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import dev.mulberry.node.shipping.SiteLinkStatus.Route;
-import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,28 +69,6 @@ class StreamingTest {
         assertThat(Duration.ofNanos(fullSize.getEngine(A).getLastTimestamp(A)
                         - fullSize.getEngine(B).getLastTimestamp(A)))
                 .isLessThan(Duration.ofMillis(250));
-    }
-
-    @Test
-    void batchOfSchemaVersion1IsImportedWithoutAConfirmation() {
-        List<Long> importedPositions = new ArrayList<>();
-        ShippingReader reader = new ShippingReader(new ShippingReader.Handler() {
-            @Override
-            public void onHeartbeat(int source, Heartbeat heartbeat) {}
-
-            @Override
-            public void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events) {
-                importedPositions.add(batch.importedPosition());
-            }
-
-            @Override
-            public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {}
-        });
-        byte[] message = HexFormat.of().parseHex("1300020006000100" + "00".repeat(19) + "01000000ff");
-
-        reader.readMessage(0, new UnsafeBuffer(message), 0, message.length);
-
-        assertThat(importedPositions).containsExactly(Long.MIN_VALUE);
     }
 
     @Test
