@@ -118,13 +118,15 @@ public final class ServerProcess {
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
                 HandshakeGroup handshakes =
                         new HandshakeGroup(configuration.resources().getHandshakeThreadCount())) {
-            NodeServer server = startServer(new ServerEnvironment(
-                    timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
-            monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
+            CompletableFuture<NodeServer> startedServer = new CompletableFuture<>();
             Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
-                    .start(Posix.withBackgroundPriority(() -> warmUp(server, timeSource)));
+                    .start(Posix.withBackgroundPriority(() -> warmUp(startedServer, timeSource)));
+            NodeServer server = startServer(new ServerEnvironment(
+                    timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
+            startedServer.complete(server);
+            monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
             LoadLogger loadLogger = new LoadLogger(
                     server.getNode().getContext(), server.getLoops().createBusyShareMeter());
             while (true) {
@@ -170,7 +172,8 @@ public final class ServerProcess {
         }
     }
 
-    private void warmUp(NodeServer server, TimeSource timeSource) {
+    /** Runs beside the recovery of the data directory, which uses one core. */
+    private void warmUp(CompletableFuture<NodeServer> startedServer, TimeSource timeSource) {
         if (configuration.resources().maxWarmUpTime().isPositive()) {
             CompletableFuture<Long> hugePageBytes = CompletableFuture.supplyAsync(HugePages::collapseHeap);
             WarmUp.runWarmUp(
@@ -180,6 +183,7 @@ public final class ServerProcess {
                     timeSource);
             LOGGER.info("{} MiB of the heap are on huge pages", hugePageBytes.join() >> 20);
         }
+        NodeServer server = startedServer.join();
         // Only now, so that the warm-up and its compilation can use every CPU.
         Posix.lowerCompilerPriority();
         server.getLoops().assignCpus(configuration.cpus());

@@ -26,6 +26,7 @@ import org.tomlj.TomlParseResult;
 final class ConfigurationReader {
     private static final int MAX_PORT = 65_535;
     private static final int NTP_PORT = 123;
+    private static final int MIN_WARM_UP_HEAP_MEBIBYTES = 512;
 
     private ConfigurationReader() {}
 
@@ -126,6 +127,8 @@ final class ConfigurationReader {
 
     private static NodeResources readResources(Section section) {
         int coreCount = section.getInt("cores", Runtime.getRuntime().availableProcessors(), 1, 1024);
+        int heapMebibytes = section.getInt("heap_mib", 2560, 256, 1 << 20);
+        boolean canWarmUp = coreCount > 1 && heapMebibytes >= MIN_WARM_UP_HEAP_MEBIBYTES;
         return new NodeResources(
                 coreCount,
                 section.getInt("shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), 1, MAX_LOOP_COUNT),
@@ -133,11 +136,11 @@ final class ConfigurationReader {
                 section.getBoolean("background_apply", coreCount >= NodeResources.MIN_BACKGROUND_APPLY_CORE_COUNT),
                 section.getBoolean("fast_failure_detection", false),
                 section.getBoolean("memory_holder", true),
-                section.getInt("heap_mib", 2560, 256, 1 << 20),
+                heapMebibytes,
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),
-                Duration.ofSeconds(section.getInt("max_warm_up_seconds", coreCount == 1 ? 0 : 60, 0, 600)),
+                Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 60 : 0, 0, 600)),
                 Duration.of(section.getInt("batch_interval_micros", 0, 0, 10_000), ChronoUnit.MICROS),
                 section.getStrings("jvm_options"));
     }

@@ -28,6 +28,9 @@ public record NodeResources(
     static final int MAX_LOOP_COUNT = 16;
     static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 5;
 
+    /** The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap. */
+    private static final int WARM_UP_DIRECT_MEBIBYTES = 1024;
+
     /** journal/jvm-options.md has the measurements. */
     private static final List<String> LOW_LATENCY_OPTIONS = List.of(
             "-XX:+UseZGC",
@@ -87,6 +90,7 @@ public record NodeResources(
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
             options.add("-Xms" + heapMebibytes + "m");
+            options.add("-XX:MaxDirectMemorySize=" + (heapMebibytes + WARM_UP_DIRECT_MEBIBYTES) + "m");
             options.addAll(LOW_LATENCY_OPTIONS);
             if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
                 // This covers compiled code. HugePages covers the heap, so the JVM's warning about it is wrong.

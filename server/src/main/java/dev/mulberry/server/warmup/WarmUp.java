@@ -6,7 +6,11 @@ import dev.mulberry.server.config.NodeResources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -15,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Trades on a {@link ThrowawayCluster} until the JIT compiler has little left to do.
+ * Trades on a {@link ThrowawayCluster} until the JIT compiler has compiled the order path.
  *
  * <p>A market opens at its peak rate, which interpreted code cannot hold. The compiler also omits every branch that it
  * has not seen taken, and discards the compiled method when one is. So the warm-up runs the whole production stack
@@ -26,14 +30,19 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** Without these, the first real failover would run interpreted and discard the code of the order path. */
-    private static final int FAILOVER_COUNT = 5;
-
-    /** The same goes for the first partition and its heal. An early one leaves less to compile twice. */
+    /**
+     * Every interval has a failover, and one has a partition and its heal. Without them the first real one would run
+     * interpreted, and discard the code of the order path. An early one leaves less to compile twice.
+     */
     private static final int PARTITION_INTERVAL_NUMBER = 2;
 
-    /** The warm-up ends after two intervals in a row that each cause less compilation than this. */
-    private static final long SETTLED_COMPILATION_MILLIS = 300;
+    private static final int MIN_INTERVALS_PER_ROUND = 3;
+
+    /** The compiler selects methods by their call counts, so a slow machine needs more intervals; see journal/restart-time.md. */
+    private static final int MIN_REPORTS_PER_ROUND = 40_000;
+
+    /** Two throwaway clusters at once need about 400 MiB beside the real node. */
+    private static final int MIN_OVERLAP_HEAP_MEBIBYTES = 1536;
 
     /** In virtual time. Long enough for the table of closed postings to reuse a page. */
     private static final int ENGINE_WARM_UP_SECONDS = 65;
@@ -44,11 +53,11 @@ public final class WarmUp {
     private static final Duration CLEANER_DELAY = Duration.ofMillis(300);
 
     /** One throwaway cluster, whose buffers are {@code bufferScale} times smaller than a real node's. */
-    record Round(int bufferScale, long logBytes, int maxIntervalCount) {
+    record Round(int bufferScale, long logBytes, boolean hasPartition) {
         /** Reaches checkpoints, evictions and full queues within seconds. */
-        static final Round RARE_PATHS = new Round(512, 2 << 20, 6);
+        static final Round RARE_PATHS = new Round(512, 2 << 20, /* hasPartition= */ true);
 
-        static final Round STEADY = new Round(16, 8 << 20, Integer.MAX_VALUE);
+        static final Round STEADY = new Round(16, 8 << 20, /* hasPartition= */ false);
     }
 
     private WarmUp() {}
@@ -68,9 +77,8 @@ public final class WarmUp {
                     ThrowawayCluster.writeConfiguration(scratchDirectory, siteCount, resources.backgroundApply());
             long reportCount;
             try (var _ = new LogFilter()) {
-                runRound(configuration, timeSource, Round.RARE_PATHS, deadlineNanos);
-                new EngineWarmUp(siteCount).runFor(ENGINE_WARM_UP_SECONDS);
-                reportCount = runRound(configuration, timeSource, Round.STEADY, deadlineNanos);
+                boolean mayOverlap = resources.heapMebibytes() >= MIN_OVERLAP_HEAP_MEBIBYTES;
+                reportCount = runRounds(configuration, timeSource, mayOverlap, deadlineNanos);
             }
             long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LOGGER.info("warmed up in {} ms with {} execution reports", elapsedMillis, reportCount);
@@ -99,33 +107,51 @@ public final class WarmUp {
         VirtualMachine.trimNativeHeap();
     }
 
-    /** Trades for at least one interval, and returns the number of execution reports received. */
-    static long runRound(ClusterConfiguration configuration, TimeSource timeSource, Round round, long deadlineNanos)
+    /**
+     * Returns the number of execution reports of both rounds.
+     *
+     * @param mayOverlap whether to prepare the second round while the first one trades
+     */
+    static long runRounds(
+            ClusterConfiguration configuration, TimeSource timeSource, boolean mayOverlap, long deadlineNanos)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<Long> firstRound = executor.submit(() -> runRound(
+                    configuration, timeSource, Round.RARE_PATHS, CompletableFuture.completedFuture(0L), deadlineNanos));
+            if (!mayOverlap) {
+                var _ = firstRound.get();
+            }
+            new EngineWarmUp(configuration.topology().getSiteCount()).runFor(ENGINE_WARM_UP_SECONDS);
+            return runRound(configuration, timeSource, Round.STEADY, firstRound, deadlineNanos);
+        }
+    }
+
+    /** Trades for at least one interval after {@code previousRound} has ended, and adds its execution reports to that one's. */
+    private static long runRound(
+            ClusterConfiguration configuration,
+            TimeSource timeSource,
+            Round round,
+            Future<Long> previousRound,
+            long deadlineNanos)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         ThrowawayCluster cluster = new ThrowawayCluster(configuration);
         try (WarmUpTraffic traffic = new WarmUpTraffic(configuration)) {
             cluster.startNodes(timeSource, round);
             traffic.openSessions(cluster::getClientAddresses);
+            long previousReportCount = previousRound.get();
             int intervalCount = 0;
-            int settledIntervalCount = 0;
             do {
-                long previousMillis = VirtualMachine.getCompilationMillis();
-                if (intervalCount++ < FAILOVER_COUNT) {
-                    cluster.pauseNextNode();
-                }
-                if (intervalCount == PARTITION_INTERVAL_NUMBER) {
+                cluster.pauseNextNode();
+                if (++intervalCount == PARTITION_INTERVAL_NUMBER && round.hasPartition) {
                     cluster.pauseLastSite();
                     traffic.sendRequests(ThrowawayCluster.SITE_PAUSE_DURATION);
                 }
                 traffic.readHistory();
                 traffic.sendRequests(INTERVAL);
                 waitForCompiler(deadlineNanos);
-                boolean settled = VirtualMachine.getCompilationMillis() - previousMillis < SETTLED_COMPILATION_MILLIS;
-                settledIntervalCount = settled ? settledIntervalCount + 1 : 0;
-            } while (settledIntervalCount < 2
-                    && intervalCount < round.maxIntervalCount
+            } while ((intervalCount < MIN_INTERVALS_PER_ROUND || traffic.getReportCount() < MIN_REPORTS_PER_ROUND)
                     && System.nanoTime() - deadlineNanos < 0);
-            return traffic.getReportCount();
+            return previousReportCount + traffic.getReportCount();
         } finally {
             cluster.stopNodes();
         }

@@ -12,14 +12,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
     @ParameterizedTest
-    @CsvSource({"3, false", "1, true"})
+    @CsvSource({"3, false, false", "1, true, true"})
     @Timeout(120)
     void tradesOnNineNodesInThisProcessAndStopsTheirThreads(
-            int siteCount, boolean backgroundApply, @TempDir Path directory) throws Exception {
+            int siteCount, boolean backgroundApply, boolean mayOverlap, @TempDir Path directory) throws Exception {
         ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(directory, siteCount, backgroundApply);
 
-        long reportCount =
-                WarmUp.runRound(configuration, new SystemTimeSource(), WarmUp.Round.RARE_PATHS, System.nanoTime());
+        long reportCount = WarmUp.runRounds(configuration, new SystemTimeSource(), mayOverlap, System.nanoTime());
 
         assertThat(reportCount).isPositive();
         assertThat(Thread.getAllStackTraces().keySet())
