@@ -179,3 +179,7 @@ Getting it means rewriting the engine's object graph as a whole, not only its bo
 Time per millisecond of the log showed one thing that means hide. Every second, all shards evicted that second's requests together,
 and the time of that 50 ms rose from about 340 to 420-460 µs per ms. With two evictions per request it stays under 380. The first parking
 reviews, 2 s after the open, still raise it to about 500 for a quarter of a second.
+
+`AccountActivity` added 4.4 to 7.5% to the replay, for two random writes per fill. We had planned to move it to the history thread, which
+saves no CPU time and makes a replay scan the events that are not indexed yet. It now collects 2,048 events, reads its table once in order,
+and then updates it in the cache. That adds 0.5 to 3.7%, and was 2.7 to 5.5 points less in each of six rounds.

@@ -17,8 +17,8 @@ import java.util.Arrays;
 final class AccountActivity {
     static final int SPAN_EVENT_COUNT = 4096;
 
-    private static final int BATCH_SIZE = 32;
-    private static final int ORIGIN_BITS = 2;
+    private static final int BATCH_EVENT_COUNT = 2048;
+    private static final int LONGS_PER_CACHE_LINE = 8;
 
     /** For each origin, two indexes per account: its last event, and its last event in an earlier span. */
     private final long[][] indexesByOrigin = new long[Protocol.MAX_SITE_COUNT][0];
@@ -27,18 +27,28 @@ final class AccountActivity {
 
     private final long[] endIndexes = new long[Protocol.MAX_SITE_COUNT];
 
-    /** Updates wait here as pairs of (account and origin, index), so that the cache misses of a batch overlap. */
-    private final long[] pendingUpdates = new long[2 * BATCH_SIZE];
+    /** For each origin, the two accounts of each event that its table lacks. The last is that of {@link #endIndexes}. */
+    private final int[][] pendingAccountIds = new int[Protocol.MAX_SITE_COUNT][2 * BATCH_EVENT_COUNT];
 
-    private int pendingLength;
+    private final int[] pendingLengths = new int[Protocol.MAX_SITE_COUNT];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads of prefetchTable.
+    private long prefetchSink;
 
     void recordEvent(int origin, long index, int firstAccountId, int secondAccountId) {
         if (index != endIndexes[origin] + 1) {
+            applyPendingUpdates(origin);
             startIndexes[origin] = index - 1;
         }
         endIndexes[origin] = index;
-        recordAccount(origin, index, firstAccountId);
-        recordAccount(origin, index, secondAccountId);
+        int[] accountIds = pendingAccountIds[origin];
+        int length = pendingLengths[origin] + 2;
+        accountIds[length - 2] = firstAccountId;
+        accountIds[length - 1] = secondAccountId;
+        pendingLengths[origin] = length;
+        if (length == 2 * BATCH_EVENT_COUNT) {
+            applyPendingUpdates(origin);
+        }
     }
 
     /**
@@ -46,7 +56,7 @@ final class AccountActivity {
      * that index. A result of at least {@code lastIndex}, the end of the log, means that it has missed nothing.
      */
     long findReplayStart(int accountId, int origin, long afterIndex, long lastIndex) {
-        applyPendingUpdates();
+        applyPendingUpdates(origin);
         long[] indexes = indexesByOrigin[origin];
         int slot = 2 * accountId;
         if (accountId < 0 || afterIndex < startIndexes[origin] || lastIndex != endIndexes[origin]) {
@@ -58,33 +68,40 @@ final class AccountActivity {
         return indexes[slot + 1] <= afterIndex ? Math.max(afterIndex, getSpanStart(indexes[slot]) - 1) : afterIndex;
     }
 
-    private void recordAccount(int origin, long index, int accountId) {
-        if (accountId < 0) {
-            return;
+    private void applyPendingUpdates(int origin) {
+        int[] accountIds = pendingAccountIds[origin];
+        int length = pendingLengths[origin];
+        long firstIndex = endIndexes[origin] - length / 2 + 1;
+        long[] indexes = indexesByOrigin[origin];
+        if (length > indexes.length / LONGS_PER_CACHE_LINE) {
+            prefetchTable(indexes);
         }
-        pendingUpdates[pendingLength++] = ((long) accountId << ORIGIN_BITS) | origin;
-        pendingUpdates[pendingLength++] = index;
-        if (pendingLength == pendingUpdates.length) {
-            applyPendingUpdates();
-        }
-    }
-
-    private void applyPendingUpdates() {
-        for (int offset = 0; offset < pendingLength; offset += 2) {
-            int accountId = (int) (pendingUpdates[offset] >> ORIGIN_BITS);
-            int origin = (int) pendingUpdates[offset] & ((1 << ORIGIN_BITS) - 1);
-            long index = pendingUpdates[offset + 1];
-            int slot = 2 * accountId;
-            if (slot >= indexesByOrigin[origin].length) {
-                indexesByOrigin[origin] = Arrays.copyOf(indexesByOrigin[origin], 2 * (accountId + accountId / 4 + 1));
+        for (int offset = 0; offset < length; offset++) {
+            int accountId = accountIds[offset];
+            if (accountId < 0) {
+                continue;
             }
-            long[] indexes = indexesByOrigin[origin];
-            // A mask instead of a branch, whose mispredictions would serialize the misses again.
+            int slot = 2 * accountId;
+            if (slot >= indexes.length) {
+                indexes = Arrays.copyOf(indexes, 2 * (accountId + accountId / 4 + 1));
+                indexesByOrigin[origin] = indexes;
+            }
+            long index = firstIndex + offset / 2;
+            // A mask instead of a branch, which would be unpredictable.
             long earlierSpanMask = (indexes[slot] - getSpanStart(index)) >> (Long.SIZE - 1);
             indexes[slot + 1] = (indexes[slot] & earlierSpanMask) | (indexes[slot + 1] & ~earlierSpanMask);
             indexes[slot] = index;
         }
-        pendingLength = 0;
+        pendingLengths[origin] = 0;
+    }
+
+    /** Reading the whole table in order costs less than the cache misses of a full batch in random order. */
+    private void prefetchTable(long[] indexes) {
+        long sum = 0;
+        for (int slot = 0; slot < indexes.length; slot += LONGS_PER_CACHE_LINE) {
+            sum += indexes[slot];
+        }
+        prefetchSink = sum;
     }
 
     private static long getSpanStart(long index) {
