@@ -270,7 +270,7 @@ against 13.9, 12.7, 24 and 48 for 0.3.0, alternately.
   hid a fault of the library: `connect` completed at the logon, one round trip to the leaders before the streams start. On three idle nodes of
   0.4.0, a session missed 50 of 50 fills that were ordered before it connected, as it should, but also 2 of 500 that were ordered after
   `connect` had completed. A read could precede the stream's start in the same way. Now `connect` waits for the streams, the gateway holds a
-  session's reads until then, and the recorder waits for `getStreamStart()`. Starting at the gateway's own cursor would need no round trip, but that
+  session's reads until then, and the recorder waits for `getStreamStart()`. The same experiment then missed 0 of 500. Starting at the gateway's own cursor would need no round trip, but that
   cursor is up to 500 ms old, and as old as the outage at a gateway that is cut off.
 
 ### Changed tests

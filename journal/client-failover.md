@@ -104,6 +104,7 @@ while the shard answers other requests, which rules out elections. The logout of
 failover timeout to 2 s for ten seconds or more, and that was added to the 1.5 s above. Against `FakeSite`, one pause of 500 ms and then a stall in one
 direction delayed a cancel by 3,500 ms. The increase of the timeout is now taken off the 1.5 s, which gives 2,060 ms. That the audit's session met this
 is an inference, because its record was not kept. A stall while the standby hangs too can still take 4.7 s.
+One audit with `site-restart.csv` and stalls, at 4,000 requests/s on one host, then delayed no cancel by more than 1.25 s.
 
 ## A kill at the peak
 
