@@ -57,6 +57,7 @@ final class CommandPool {
                 session.getAccount().id(), massCancelId, instrumentId, targetRequestId, atAllSites);
         PendingCommand command = acquireCommand(session, commands.getBuffer(), length);
         command.requestId = massCancelId;
+        command.withdrawnRequestId = targetRequestId;
         command.instrumentId = instrumentId;
         command.cancel = true;
         command.cancelTargetId = PendingCommand.NO_TARGET;
@@ -72,6 +73,7 @@ final class CommandPool {
         command.setInWindow(false);
         command.setSession(null);
         command.massCancel = null;
+        command.withdrawnRequestId = PendingCommand.NO_TARGET;
         freeCommands.push(command);
     }
 }

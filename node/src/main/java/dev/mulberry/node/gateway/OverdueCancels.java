@@ -15,7 +15,7 @@ final class OverdueCancels {
     private static final String LOGOUT_DETAIL =
             "this node cannot reach the leader of a shard; repeat the cancel at another node";
 
-    private record CancelKey(int accountId, int instrumentId, long requestId) {}
+    private record CancelKey(int accountId, int instrumentId, long requestId, long withdrawnRequestId) {}
 
     private final Set<CancelKey> closedSessionKeys = new HashSet<>();
     private final Set<Session> returnedSessions = new HashSet<>();
@@ -30,7 +30,8 @@ final class OverdueCancels {
     /** Returns false for a closed session's copy of a cancel that is already kept, which would only hold that session in memory. */
     boolean reviewCancel(PendingCommand cancel) {
         Session session = cancel.getSession();
-        CancelKey key = new CancelKey(session.getReportAccountId(), cancel.instrumentId, cancel.requestId);
+        CancelKey key = new CancelKey(
+                session.getReportAccountId(), cancel.instrumentId, cancel.requestId, cancel.withdrawnRequestId);
         if (closedSessionKeys.contains(key)) {
             returnedSessions.add(session);
         } else if (partlyCutOff && !returnedSessions.contains(session)) {

@@ -46,6 +46,9 @@ final class PendingCommand {
     /** Whether it is a posting or an order, which a later mass cancel of its session ends. */
     boolean withdrawable;
 
+    /** The one request that this part of a mass cancel ends, or {@link #NO_TARGET}. */
+    long withdrawnRequestId;
+
     long arrivalNanos;
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
     boolean transmitted;

@@ -10,6 +10,7 @@ import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,29 @@ class MassCancelTest extends VenueFixture {
 
         assertThat(guarded.getReportTypes()).contains(ReportType.REJECTED);
         assertThat(countGuardedPostings()).isZero();
+    }
+
+    @Test
+    void theOverdueWithdrawalsOfAClosedSessionAreNotTakenForCopies() {
+        leader.committing = false;
+        FakeClient closing = venue.connect("a3", "dealer-1");
+        venue.runMillis(30);
+        // These fill the window to the leader, so that the rest wait in the gateway.
+        LongStream.range(10, 5000)
+                .forEach(targetId -> closing.sendMessage(
+                        new WithdrawRequestEncoder(),
+                        request -> request.massCancelId(5000).instrumentId(0).targetRequestId(targetId)));
+        closing.sendMessage(
+                new MassCancelEncoder(), request -> request.requestId(5000).instrumentId(0));
+        venue.runMillis(200);
+        closing.disconnect();
+        venue.runMillis(3000);
+        leader.committing = true;
+        venue.runMillis(1000);
+        LongStream.range(1, 50).forEach(index -> dealer.post(100 * index, 0, 30));
+        venue.runMillis(100);
+
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test
