@@ -32,10 +32,15 @@ final class AnswerCheck {
     }
 
     void checkAnswers(Collection<RequestTrace> traces) {
-        Set<Long> targetIds = shard.history().stream()
-                .map(event -> event.book().targetRequestId())
-                .collect(Collectors.toSet());
-        for (HistoryEvent event : shard.history()) {
+        // The FIX gateway's accounts can use the same request ids.
+        Set<Integer> accountIds =
+                shard.sessions().stream().map(ShardRecord.SessionLog::accountId).collect(Collectors.toSet());
+        List<HistoryEvent> history = shard.history().stream()
+                .filter(event -> accountIds.contains(event.accountId()))
+                .toList();
+        Set<Long> targetIds =
+                history.stream().map(event -> event.book().targetRequestId()).collect(Collectors.toSet());
+        for (HistoryEvent event : history) {
             if (targetIds.contains(event.requestId())) {
                 recordOwnEvent(event);
             }

@@ -150,6 +150,8 @@ class FindingsTest {
         builder.rejectRequest(refusedOrder, Reason.OUTCOME_UNKNOWN);
         cancelWithReason(order, Reason.TARGET_CLOSED, Protocol.UNKNOWN_QUANTITY);
         cancelWithReason(order, Reason.OUTCOME_UNKNOWN, Protocol.UNKNOWN_QUANTITY);
+        builder.addEventWithoutReport(
+                SITE_A, "POSTED", /* accountId= */ 3, refusedOrder.requestId(), RecordBuilder.PRICE);
         cancelWithReason(refusedOrder, Reason.UNKNOWN_TARGET, 0);
         assertThat(builder.findViolatedRules()).isEmpty();
 
@@ -302,6 +304,16 @@ class FindingsTest {
         builder.fix.requests.add("35=F|11=9|41=8|54=1");
         builder.fix.answers.add("35=8|11=9|41=8|37=80|150=4|38=2|14=0|151=0");
         assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, true", "1100, false"})
+    void acceptsPassingOverPostingOnlyIfMassCancelCanCoverIt(long delayMillis, boolean valid) {
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        fillSecondPostingFirst(RecordBuilder.PRICE);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
     }
 
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
