@@ -64,9 +64,10 @@ final class FixCheck {
                 });
         Map<String, List<Fields>> answersByClOrdId = groupByTag(session.answers().stream(), ClOrdID.FIELD);
         Map<String, List<Fields>> answersByQuoteId = groupByTag(session.answers().stream(), QuoteID.FIELD);
-        // A cancel can overtake a new order, whose only outcome then carries the ClOrdID of that cancel.
-        Map<String, List<Fields>> cancelsByTarget =
-                groupByTag(streamAnswers(ExecType.FIELD, ExecType.CANCELED), OrigClOrdID.FIELD);
+        // A cancel or replace can overtake a new order, whose first outcome then carries the ClOrdID of that request.
+        Map<String, List<Fields>> cancelsByTarget = groupByTag(
+                Stream.of(ExecType.CANCELED, ExecType.REPLACED).flatMap(type -> streamAnswers(ExecType.FIELD, type)),
+                OrigClOrdID.FIELD);
         for (Fields request : session.requests()) {
             if (isQuote(request)) {
                 String quoteId = request.getText(QuoteID.FIELD);
