@@ -15,7 +15,8 @@ all-or-none postings and 256 unfillable resting orders a step took 3 s, about 85
 | An index of waiting orders by minimum | It skips orders that exceed the book's sum, but not these, which fail only on the combination |
 | **Two search lengths, and a clock per account** | Chosen |
 
-These were compared on paper only.
+These were compared on paper only. With the choice, the longest entry of that book, in which all 256 orders arrive, visits 13,280 rows in 3.6 to
+3.9 ms of CPU time on a busy host (20 ms before compilation). Under rules version 3 the longest visits 35 million rows in 2.3 s.
 
 Every attempt may walk 32 postings. It may walk 5,120 if the entry has budget left and its account's virtual clock is at most 2 ms ahead.
 Otherwise it is suspended, and its timer is set to that clock. So one account's backlog never stands in front of another's order, and

@@ -44,6 +44,19 @@ class RefusedDemandTest extends ThreeSiteFixture {
         assertThat(c.buyLocally(4, 100)).isEqualTo(100);
     }
 
+    @Test
+    void orderTakesTheReserveThatItsOwnFillReleasedWhileASiteIsRetired() {
+        retireSite(c, a);
+        selectParkPercent(70);
+        a.setReachable(b.site, false);
+        a.offer(1, 300);
+        a.setReachable(b.site, true);
+        venue.advancePastTimeouts();
+        assertThat(a.getQuota(1).reserves()).containsExactly(210L, 0L, 0L);
+
+        assertThat(a.buyLocally(2, 300)).isEqualTo(300);
+    }
+
     @ParameterizedTest
     @CsvSource({"3,0", "4,300"})
     void pushDuringAnUndecidedParkTakesTheWholeShareOnlyUnderOlderRules(int rulesVersion, long expectedShare) {

@@ -30,6 +30,8 @@ final class OrderExecutor {
     /** An IOC or FOK order that would be suspended for longer expires as OVERLOADED. */
     private static final long MAX_SUSPENSION_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
+    private static final int MAX_MATCHES_PER_ATTEMPT = 3;
+
     /** What an attempt leaves to do. */
     private enum Outcome {
         FILLED,
@@ -197,22 +199,31 @@ final class OrderExecutor {
         return search.isReached() ? Outcome.OVER_LIMIT : Outcome.SOLD_OUT;
     }
 
+    /** While a site is retired, a release takes effect at once, so the order matches again after its own or a fill's release. */
     private MatchResult matchOrder(Order order, boolean isProtected) {
-        MatchResult result = matchShares(order, isProtected);
-        if (order.getRemaining() == 0
-                || result != MatchResult.COMPLETE
-                || !mover.isReleaseImmediate()
-                || !requester.planRequest(order, 0, Discount.NONE, /* awaitsBetterPrice= */ false)) {
-            return result;
+        if (!mover.isReleaseImmediate()) {
+            return matchShares(order, isProtected);
         }
-        mover.moveBestQuota(
-                order.getBook(),
-                order.getLimitRank(),
-                order.getRemaining(),
-                state.getLocalSite(),
-                order.getRemaining(),
-                search);
-        return matchShares(order, isProtected);
+        for (int count = 0; count < MAX_MATCHES_PER_ATTEMPT; count++) {
+            long shortfallBefore = order.getRemaining() - sumTradable(order, order.getLimitRank());
+            MatchResult result = matchShares(order, isProtected);
+            if (order.getRemaining() == 0 || result != MatchResult.COMPLETE) {
+                return result;
+            }
+            if (requester.planRequest(order, 0, Discount.NONE, /* awaitsBetterPrice= */ false)) {
+                mover.moveBestQuota(
+                        order.getBook(),
+                        order.getLimitRank(),
+                        order.getRemaining(),
+                        state.getLocalSite(),
+                        order.getRemaining(),
+                        search);
+            }
+            if (order.getRemaining() - sumTradable(order, order.getLimitRank()) == shortfallBefore) {
+                return result;
+            }
+        }
+        return MatchResult.SUSPENDED;
     }
 
     private MatchResult matchShares(Order order, boolean isProtected) {
