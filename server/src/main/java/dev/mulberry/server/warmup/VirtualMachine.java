@@ -20,11 +20,6 @@ final class VirtualMachine {
                 .count();
     }
 
-    /** Returns the time of all finished compilations. */
-    static long getCompilationMillis() {
-        return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-    }
-
     static void trimNativeHeap() {
         runCommand("systemTrimNativeHeap");
     }
