@@ -1,6 +1,6 @@
 package dev.mulberry.cli;
 
-import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.bench.Benchmark;
 import dev.mulberry.testbed.bench.LoadOptions;

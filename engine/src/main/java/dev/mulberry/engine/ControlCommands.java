@@ -25,6 +25,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.protocol.Protocol;

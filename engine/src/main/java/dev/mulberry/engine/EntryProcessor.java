@@ -23,6 +23,7 @@ import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;

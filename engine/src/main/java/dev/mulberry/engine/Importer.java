@@ -1,9 +1,11 @@
 package dev.mulberry.engine;
 
 import dev.mulberry.engine.command.ImportCommandDecoder;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.policy.OrderProcessor;

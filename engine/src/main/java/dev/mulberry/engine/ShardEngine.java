@@ -1,9 +1,12 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.protocol.Side;

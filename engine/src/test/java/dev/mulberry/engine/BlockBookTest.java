@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.IntStream;

@@ -4,6 +4,8 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.SplittableRandom;

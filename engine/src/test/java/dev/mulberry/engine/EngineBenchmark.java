@@ -1,6 +1,8 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.storage.RunningHash;

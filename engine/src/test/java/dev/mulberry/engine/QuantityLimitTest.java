@@ -1,6 +1,6 @@
 package dev.mulberry.engine;
 
-import static dev.mulberry.engine.EngineSettings.MAX_QUANTITY;
+import static dev.mulberry.engine.settings.EngineSettings.MAX_QUANTITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;

@@ -4,9 +4,12 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;

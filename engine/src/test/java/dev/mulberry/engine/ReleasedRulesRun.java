@@ -16,8 +16,10 @@ import static dev.mulberry.engine.ReleasedEntryEncoder.Command.POST;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.RETIRE_SITE;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.SITE_CONTACT;
 
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.KeyHash;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import java.util.ArrayDeque;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;

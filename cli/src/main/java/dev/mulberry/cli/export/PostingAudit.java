@@ -1,6 +1,6 @@
 package dev.mulberry.cli.export;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;

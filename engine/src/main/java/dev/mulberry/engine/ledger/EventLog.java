@@ -3,7 +3,7 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.clock.HybridTimestamp;
-import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;

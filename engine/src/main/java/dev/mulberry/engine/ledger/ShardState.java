@@ -1,6 +1,6 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Contacts;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;

@@ -2,7 +2,7 @@ package dev.mulberry.engine.ledger;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.engine.state.RowScan;

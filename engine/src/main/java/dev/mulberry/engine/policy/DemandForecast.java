@@ -2,8 +2,8 @@ package dev.mulberry.engine.policy;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.Cells;

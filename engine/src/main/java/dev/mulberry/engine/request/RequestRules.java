@@ -1,7 +1,7 @@
 package dev.mulberry.engine.request;
 
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;

@@ -1,7 +1,7 @@
 package dev.mulberry.engine.site;
 
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;

@@ -3,10 +3,10 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.WorkBudget;
 import java.util.ArrayList;

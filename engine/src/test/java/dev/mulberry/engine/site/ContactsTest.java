@@ -2,8 +2,8 @@ package dev.mulberry.engine.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.settings.EngineSettings;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

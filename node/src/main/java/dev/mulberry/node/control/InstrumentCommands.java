@@ -1,6 +1,6 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;

@@ -1,7 +1,7 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.settings.PolicySettings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;

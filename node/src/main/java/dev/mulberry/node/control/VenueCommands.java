@@ -1,7 +1,7 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;

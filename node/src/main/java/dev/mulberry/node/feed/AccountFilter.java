@@ -1,6 +1,6 @@
 package dev.mulberry.node.feed;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.BitSet;

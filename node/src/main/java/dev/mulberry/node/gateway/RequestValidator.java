@@ -3,7 +3,7 @@ package dev.mulberry.node.gateway;
 import static dev.mulberry.node.gateway.Rejection.checkRange;
 import static dev.mulberry.node.gateway.Rejection.selectFirst;
 
-import dev.mulberry.engine.EngineSettings;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.control.Account;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.protocol.AccountRole;

@@ -1,11 +1,11 @@
 package dev.mulberry.node.shard;
 
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
-import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.HistoryPacker;
+import dev.mulberry.engine.event.ImportResult;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;

@@ -1,6 +1,6 @@
 package dev.mulberry.node.shard;
 
-import dev.mulberry.engine.EngineListener;
+import dev.mulberry.engine.event.EngineListener;
 import org.agrona.DirectBuffer;
 
 /**

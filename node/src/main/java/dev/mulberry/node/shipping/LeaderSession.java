@@ -1,9 +1,9 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;

@@ -1,7 +1,7 @@
 package dev.mulberry.node.shipping;
 
-import dev.mulberry.engine.ImportResult;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;

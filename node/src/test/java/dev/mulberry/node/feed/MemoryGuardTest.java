@@ -3,12 +3,12 @@ package dev.mulberry.node.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.event.EngineListener;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.protocol.Side;

@@ -1,8 +1,8 @@
 package dev.mulberry.node.shard;
 
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EngineListener;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistorySettings;

@@ -1,11 +1,11 @@
 package dev.mulberry.server.warmup;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;

@@ -2,10 +2,10 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;

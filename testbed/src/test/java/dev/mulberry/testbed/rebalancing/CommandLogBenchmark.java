@@ -3,9 +3,9 @@ package dev.mulberry.testbed.rebalancing;
 import static dev.mulberry.protocol.Protocol.MAX_SHARD_COUNT;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EngineListener;
+import dev.mulberry.engine.settings.EngineSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -2,7 +2,7 @@ package dev.mulberry.testbed.rebalancing;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.PolicySettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;

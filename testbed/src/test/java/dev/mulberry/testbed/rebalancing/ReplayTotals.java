@@ -1,10 +1,10 @@
 package dev.mulberry.testbed.rebalancing;
 
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;

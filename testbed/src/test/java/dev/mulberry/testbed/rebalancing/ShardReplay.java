@@ -3,13 +3,13 @@ package dev.mulberry.testbed.rebalancing;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.EngineListener;
-import dev.mulberry.engine.EngineSettings;
 import dev.mulberry.engine.EntryWriter;
-import dev.mulberry.engine.PolicySettings;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;

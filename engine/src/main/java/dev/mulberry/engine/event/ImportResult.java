@@ -1,4 +1,4 @@
-package dev.mulberry.engine;
+package dev.mulberry.engine.event;
 
 /** How an import command ended. */
 public enum ImportResult {

@@ -1,4 +1,4 @@
-package dev.mulberry.engine;
+package dev.mulberry.engine.settings;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 

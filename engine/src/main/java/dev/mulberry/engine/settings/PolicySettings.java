@@ -1,4 +1,4 @@
-package dev.mulberry.engine;
+package dev.mulberry.engine.settings;
 
 import dev.mulberry.engine.command.PolicyKind;
 

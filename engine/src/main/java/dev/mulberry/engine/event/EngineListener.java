@@ -1,6 +1,5 @@
-package dev.mulberry.engine;
+package dev.mulberry.engine.event;
 
-import dev.mulberry.engine.event.Event;
 import dev.mulberry.protocol.Reason;
 
 /** The output of {@link ShardEngine#apply}, the same on every replica. A listener may read the engine. */
