@@ -146,8 +146,9 @@ shard that had once been hot would have kept them. The limit now follows the tab
 
 ## A third attempt
 
-The goal was again half the time, by a ledger with one record per book. **It was missed: the gain is about 6%**, and the rules of
-version 4 had added at least as much. We did not build that ledger. We first tried each of its three mechanisms alone (fewer dependent
+The goal was again half the time, by a ledger with one record per book. **It was missed: the gain is about 6%**, and the checks that came
+with rules version 4 cost more. On a log of version 3, this engine takes 7.7, 7.9 and 8.8% longer than that of release 0.4.0.
+We did not build that ledger. We first tried each of its three mechanisms alone (fewer dependent
 misses, loads in batches, and fewer instructions per cell), and none gained over 9%.
 
 The replay was 8 s of `open` under ZGC on huge pages, with the builds alternating in one JVM. Requests were retained for 2 s instead of 20,
