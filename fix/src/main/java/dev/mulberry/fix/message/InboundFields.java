@@ -5,11 +5,15 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import quickfix.Field;
 import quickfix.FieldMap;
 import quickfix.field.NoQuoteEntries;
 import quickfix.field.NoQuoteSets;
@@ -26,19 +30,36 @@ public sealed class InboundFields permits InboundMessage {
     /** A country code, a national number such as a CUSIP, and a check digit. */
     private static final Pattern ISIN = Pattern.compile("[A-Z]{2}([0-9A-Z]{9})[0-9]");
 
-    private final FieldMap fields;
+    private final int[] tags;
+    private final String[] values;
+    private final Map<Integer, List<InboundFields>> entriesByCountTag = new HashMap<>();
 
+    /** Copies the tree in {@code fields} to arrays, which the event loop reads with far fewer cache misses. */
     InboundFields(FieldMap fields) {
-        this.fields = fields;
+        List<Field<?>> fieldList = new ArrayList<>();
+        fields.iterator().forEachRemaining(fieldList::add);
+        tags = new int[fieldList.size()];
+        values = new String[fieldList.size()];
+        for (int index = 0; index < tags.length; index++) {
+            tags[index] = fieldList.get(index).getTag();
+            values[index] = fieldList.get(index).getObject().toString();
+        }
+        fields.groupKeyIterator()
+                .forEachRemaining(countTag -> entriesByCountTag.put(
+                        countTag,
+                        fields.getGroups(countTag).stream()
+                                .map(InboundFields::new)
+                                .toList()));
     }
 
     /** Returns the value of {@code tag}, or the empty string, which is never a valid value. */
     public String getText(int tag) {
-        return fields.getOptionalString(tag).orElse("");
+        int index = findIndex(tag);
+        return index < 0 ? "" : values[index];
     }
 
     public boolean hasField(int tag) {
-        return fields.isSetField(tag);
+        return findIndex(tag) >= 0;
     }
 
     public boolean isFlagSet(int tag) {
@@ -55,9 +76,7 @@ public sealed class InboundFields permits InboundMessage {
     }
 
     public List<InboundFields> listEntries(int countTag) {
-        return hasField(countTag)
-                ? fields.getGroups(countTag).stream().map(InboundFields::new).toList()
-                : List.of();
+        return entriesByCountTag.getOrDefault(countTag, List.of());
     }
 
     /** Returns the name under which the venue is asked for the instrument, or the empty string. */
@@ -134,6 +153,15 @@ public sealed class InboundFields permits InboundMessage {
                 throw new RequestRefusal(Reason.INVALID_ARGUMENT, "tag " + tag + " is not supported");
             }
         }
+    }
+
+    private int findIndex(int tag) {
+        for (int index = 0; index < tags.length; index++) {
+            if (tags[index] == tag) {
+                return index;
+            }
+        }
+        return -1;
     }
 
     private static boolean isIsinOf(String isin, String nationalNumber) {

@@ -24,7 +24,7 @@ import quickfix.field.SessionRejectReason;
 
 /** A client's message, parsed and checked against the stock FIX 4.4 dictionary by QuickFIX/J. */
 public final class InboundMessage extends InboundFields {
-    /** A parsed field of 10 characters takes about 140 bytes of heap. */
+    /** A group entry with one field of 10 characters takes about 160 bytes of heap. */
     private static final int HEAP_BYTES_PER_CHARACTER = 16;
 
     /** A dictionary fills caches as it is used, without synchronization. */
@@ -37,19 +37,23 @@ public final class InboundMessage extends InboundFields {
     });
 
     private final String text;
-    private final Message message;
+
     private final InboundFields header;
     private final String type;
     private final @Nullable Violation violation;
     private final @Nullable Instant sendingTime;
+    private final @Nullable Instant originalSendingTime;
+    private final int sequence;
 
     private InboundMessage(String text, Message message, @Nullable Violation violation) {
         super(message);
         this.text = text;
-        this.message = message;
+
         this.header = new InboundFields(message.getHeader());
         this.type = header.getText(MsgType.FIELD);
         this.violation = violation;
+        this.sequence = header.getUnsignedInt(MsgSeqNum.FIELD);
+        this.originalSendingTime = readHeaderTime(message, OrigSendingTime.FIELD);
         this.sendingTime = readHeaderTime(message, SendingTime.FIELD);
     }
 
@@ -97,7 +101,7 @@ public final class InboundMessage extends InboundFields {
 
     /** Returns MsgSeqNum, or -1. */
     public int getSequence() {
-        return header.getUnsignedInt(MsgSeqNum.FIELD);
+        return sequence;
     }
 
     /** Returns null if the message passed the dictionary. Only such messages reach the application. */
@@ -110,7 +114,7 @@ public final class InboundMessage extends InboundFields {
     }
 
     public @Nullable Instant getOriginalSendingTime() {
-        return readHeaderTime(message, OrigSendingTime.FIELD);
+        return originalSendingTime;
     }
 
     public boolean isPossibleRepeat() {

@@ -15,12 +15,20 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One FIX session's requests and orders. Only the latest changes are in memory. */
 public final class OrderStore {
     private static final Duration RETENTION = Duration.ofDays(7);
 
     private record RequestRow(FixRequest request, boolean open) {}
+
+    /** The ClOrdIDs above {@code lower}, and below {@code upper} unless that is null. */
+    private record Interval(String lower, @Nullable String upper) {
+        boolean contains(String clOrdId) {
+            return clOrdId.compareTo(lower) > 0 && (upper == null || clOrdId.compareTo(upper) < 0);
+        }
+    }
 
     private record QuoteRow(String sideAndSymbol, long orderId) {}
 
@@ -34,6 +42,9 @@ public final class OrderStore {
 
     /** The orders saved since the start whose replace is pending, so that a mass cancel need not search for them. */
     private final Set<Long> pendingReplaceIds = new HashSet<>();
+
+    /** No request has one of these. Most clients count upwards, so their next ClOrdIDs need no query. */
+    private Interval unusedClOrdIds = new Interval("", "");
 
     private long lastRequestId;
 
@@ -60,6 +71,9 @@ public final class OrderStore {
         writeRequest(row);
         if (!request.clOrdId().isEmpty()) {
             requestsByClOrdId.putRow(row);
+            if (unusedClOrdIds.contains(request.clOrdId())) {
+                unusedClOrdIds = new Interval(request.clOrdId(), unusedClOrdIds.upper());
+            }
         }
     }
 
@@ -77,6 +91,9 @@ public final class OrderStore {
     }
 
     Optional<FixRequest> findRequest(String clOrdId) {
+        if (!isClOrdIdUsed(clOrdId)) {
+            return Optional.empty();
+        }
         return requestsByClOrdId
                 .findRow(
                         clOrdId,
@@ -198,6 +215,28 @@ public final class OrderStore {
         for (Statement statement : List.of(Statement.DELETE_EXPIRED_ORDERS, Statement.DELETE_EXPIRED_REQUESTS)) {
             store.addCleanup(statement, session, limitId);
         }
+    }
+
+    private boolean isClOrdIdUsed(String clOrdId) {
+        if (unusedClOrdIds.contains(clOrdId)) {
+            return false;
+        }
+        if (requestsByClOrdId.findRow(clOrdId, List::of).isPresent()) {
+            return true;
+        }
+        List<String> storedIds = store.getReader()
+                .queryRows(
+                        row -> row.getString(1),
+                        "SELECT cl_ord_id FROM requests WHERE session = ? AND cl_ord_id >= ? ORDER BY cl_ord_id LIMIT 1",
+                        session,
+                        clOrdId);
+        String nextUsedId =
+                requestsByClOrdId.mergeCeilingKey(storedIds.isEmpty() ? null : storedIds.getFirst(), clOrdId);
+        if (clOrdId.equals(nextUsedId)) {
+            return true;
+        }
+        unusedClOrdIds = new Interval(clOrdId, nextUsedId);
+        return false;
     }
 
     private <V> PagedTask scanRows(

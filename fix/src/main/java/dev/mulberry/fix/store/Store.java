@@ -38,14 +38,18 @@ public final class Store implements AutoCloseable {
         }
     }
 
-    private record Eviction(long transactionNumber, Runnable action) {}
+    private static final int MAX_EVICTIONS_PER_COMMIT = 64;
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-    private final Queue<Eviction> evictions = new ArrayDeque<>();
+    private final Queue<RecentRows<?, ?>> tablesWithRows = new ArrayDeque<>();
     private final StoreWriter writer;
     private final Database reader;
     private Map<Object, Write> writesByRow = new LinkedHashMap<>();
     private long transactionNumber;
+    private long appliedNumber;
+
+    /** How many of {@link #tablesWithRows} have not been visited since the database last committed. */
+    private int dueEvictionCount;
 
     public Store(Path directory) throws IOException {
         try {
@@ -87,17 +91,14 @@ public final class Store implements AutoCloseable {
         addWrite(new RowKey(statement, session, ""), statement, session, limit);
     }
 
-    /** Runs {@code action} some time after the database holds the open transaction. */
-    void scheduleEviction(Runnable action) {
-        // Two for each new one, because all that one database commit releases would block the loop for milliseconds.
-        for (int count = 0;
-                count < 2
-                        && !evictions.isEmpty()
-                        && evictions.element().transactionNumber() <= writer.getAppliedNumber();
-                count++) {
-            evictions.remove().action().run();
-        }
-        evictions.add(new Eviction(transactionNumber, action));
+    /** Returns the number of a transaction that the database holds. It lags by at most one commit. */
+    long getAppliedNumber() {
+        return appliedNumber;
+    }
+
+    /** Has the rows of {@code table} evicted even if its session writes nothing more. */
+    void scheduleEviction(RecentRows<?, ?> table) {
+        tablesWithRows.add(table);
     }
 
     /** Ends the open transaction without waiting. {@code durableAction} runs on another thread once it is synced. */
@@ -106,12 +107,28 @@ public final class Store implements AutoCloseable {
         writer.submitTransaction(
                 new StoreWriter.Transaction(transactionNumber++, new ArrayList<>(writesByRow.values()), durableAction));
         writesByRow = new LinkedHashMap<>();
+        evictAppliedRows();
     }
 
     /** Discards the open transaction. */
     @Override
     public void close() {
         CloseHelper.closeAll(resources);
+    }
+
+    private void evictAppliedRows() {
+        if (appliedNumber != writer.getAppliedNumber()) {
+            appliedNumber = writer.getAppliedNumber();
+            dueEvictionCount = tablesWithRows.size();
+        }
+        for (int count = 0; count < MAX_EVICTIONS_PER_COMMIT && dueEvictionCount > 0; count++) {
+            dueEvictionCount--;
+            RecentRows<?, ?> table = tablesWithRows.remove();
+            table.evictAppliedRows();
+            if (!table.isEmpty()) {
+                tablesWithRows.add(table);
+            }
+        }
     }
 
     private void lockDirectory(Path directory) throws IOException {

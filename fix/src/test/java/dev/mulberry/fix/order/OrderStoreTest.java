@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -154,6 +155,31 @@ class OrderStoreTest {
                         .queryRows(row -> row.getLong(1), "SELECT id FROM orders UNION ALL SELECT id FROM requests");
             } while (remainingIds.size() != 2);
             assertThat(remainingIds).containsOnly(7L);
+        }
+    }
+
+    /** Mostly rising ClOrdIDs take the path that needs no query. Characters above 127 must sort as they do in SQLite. */
+    @Test
+    void recognizesEveryRepeatedClOrdIdAcrossCrashes() throws IOException {
+        Set<String> usedIds = new HashSet<>();
+        for (int run = 0; run < 3; run++) {
+            try (Store store = new Store(directory)) {
+                OrderStore orders = new OrderStore(store, SESSION);
+                int counter = 0;
+                for (int index = 0; index < 2_000; index++) {
+                    counter = random.nextInt(20) == 0 ? random.nextInt(10_000) : counter + random.nextInt(-1, 4);
+                    String clOrdId = Integer.toString(counter).replace('7', 'é');
+                    boolean unused = usedIds.add(clOrdId);
+                    assertThat(orders.findRequest(clOrdId).isEmpty())
+                            .as(clOrdId)
+                            .isEqualTo(unused);
+                    if (unused) {
+                        orders.addRequest(
+                                new FixRequest(++lastId, FixRequest.Kind.ORDER, clOrdId, 0, lastId, 0, TERMS));
+                    }
+                }
+                StoreFixtures.commitAndWait(store);
+            }
         }
     }
 
