@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -201,7 +202,7 @@ class FixGatewayTest {
         dealer.sendMessage("H", "11=offer|54=2|" + bond);
         long postingId = Long.parseLong(getField(dealer.expectMessage("150=I"), 37));
 
-        venue.amendPosting(dealerAccount, bond, postingId, Long.MAX_VALUE / 2);
+        venue.amendPosting(dealerAccount, bond, postingId, postingId + TimeUnit.MINUTES.toMicros(5));
         dealer.sendRequest("G", "11=stale|41=offer|54=2|40=2|44=97|38=3000|" + bond);
         dealer.expectMessage("150=E|39=E");
 
