@@ -16,7 +16,7 @@ these out of step, the client misses a fill, gets one twice, or has an order pla
 QuickFIX/J runs only the session protocol, on our Netty event loop. Its own acceptor runs timers and messages on different
 threads, which leaves no point at which to commit. It also resets the store on a Logon with ResetSeqNumFlag *before* it asks
 the application for the credentials, so anyone could wipe a session's resend store. We authenticate at the venue first. This
-also removed MINA from the distribution.
+also removed MINA from the distribution. Since 0.5.0 the gateway has [its own session layer](fix-sessions.md).
 
 The price is two more fsyncs on the way to a fill, one in each direction. The first could go if the request id were derived from
 the ClOrdID, but ids must rise and ClOrdIDs are arbitrary text.
@@ -83,3 +83,31 @@ the profile had covered all rates, and a saturated loop already batches its writ
 
 Two other changes had one run each and were dropped. Hash maps in `RecentRows` took 37 µs per order against 34. With ZGC, meant to
 remove G1's 9 ms pauses, the gateway fell 4 s behind at 6,000 orders/s; the cause was not examined.
+
+## Speed: a separate process, and less work per order
+
+The benchmark had run the gateway inside the load generator's JVM. It now starts the real command. Each row below adds one change to
+the row above, and is one run with two or three steps of 5 s at 20,000 orders/s. The host had 32 cores and a load average of 25 to 70,
+so CPU times are comparable and latencies only roughly. A saturated gateway batches more, which lowers its socket time.
+
+| Change | Loop µs per order | Log | Database | Sockets | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 44-48 | 20-22 | 39-40 | 19-22 | 26-132 | 84-482 |
+| Own session layer, parsing on two socket threads, messages stored in blocks | 42 | 25-27 | 34-35 | 42-45 | 8.7-13 | 51-61 |
+| Shenandoah on 2 GiB of huge pages, where G1 paused for 12 to 27 ms every 1.6 s | 41-42 | 26-27 | 32 | 47-48 | 5.3-5.9 | 20-21 |
+| Recent rows dropped by generation, and a known unused range of ClOrdIDs | 32-33 | 26-28 | 32-34 | 50-51 | 4.1-4.7 | 18-25 |
+| Parsed fields copied to arrays (under a profiler) | 26-30 | 22-27 | 29-31 | 37-48 | 4.5-13 | 43-113 |
+| JSON without reflection, compressed blocks, no delete of a fill that was never inserted | 29-32 | 20-22 | 28 | 46-51 | 4.3-5.3 | 19-140 |
+
+The roofline for latency is the venue's answer plus two syncs. At 1,000 orders/s the medians were 0.87 ms for the venue, 0.40 and
+0.47 ms for the two commits, of which a sync takes 0.28, and 0.32 ms for the three other hand-overs between threads.
+
+We expected our own session layer to halve the loop's time. It took a tenth off: the loop is bound by cache misses on objects that
+other threads wrote, and by tree maps. Huge pages did not change that either.
+
+At 20,000 orders/s the p99 of a redo log sync rose from 0.7 to 2-3 ms, which we attributed to SQLite's commits of several MB. Commits
+of 400 KiB made the database thread fall seconds behind on the shared disk. Commits of 700 KiB, given up when a batch runs late, cost
+it 31-36 µs against 28, with p99s of 19-86 ms against 19-140. That is within the noise, so they are off. `-Dmulberry.fix.pacedCommits=true`
+turns them on.
+
+Not tried: a parser of our own, for about 10 µs per order on the socket threads, and spinning instead of parking.

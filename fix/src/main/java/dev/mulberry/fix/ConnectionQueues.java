@@ -30,14 +30,10 @@ final class ConnectionQueues {
         Store store = context.store();
         StepQueue resends = queueFactory.apply(_ -> output.isBlocked());
         resendSteps = resends;
-        inputSteps = queueFactory.apply(new PausingFlowControl(
-                inputPauseAction,
-                backlogged -> store.mustWait(backlogged ? Store.Urgency.BURST : Store.Urgency.INTERACTIVE)));
+        inputSteps = queueFactory.apply(new PausingFlowControl(inputPauseAction, store::mustWait));
         reportSteps = queueFactory.apply(new PausingFlowControl(
                 reportPauseAction,
-                backlogged -> output.isBlocked()
-                        || resends.getQueuedBytes() > 0
-                        || store.mustWait(backlogged ? Store.Urgency.BULK : Store.Urgency.INTERACTIVE)));
+                backlogged -> output.isBlocked() || resends.getQueuedBytes() > 0 || store.mustWait(backlogged)));
         StepQueue.FlowControl background = _ -> output.isBusy() || resends.getQueuedBytes() > 0;
         querySteps = queueFactory.apply(background);
         bookSteps = queueFactory.apply(background);

@@ -113,11 +113,13 @@ public final class StepQueue {
             if (closed) {
                 return;
             }
-            if (flowControl.isOutputBlocked(headHasMorePages || queuedBytes.get() > MAX_BATCH_BYTES)) {
+            Step step = steps.element();
+            if (flowControl.isOutputBlocked(
+                    headHasMorePages || queuedBytes.get() - step.heapBytes() > MAX_BATCH_BYTES)) {
                 var _ = eventLoop.schedule(this::runSteps, BLOCKED_RETRY_MILLIS, TimeUnit.MILLISECONDS);
                 return;
             }
-            Step step = steps.element();
+
             if (headLookup == null) {
                 headLookup = step.lookup().get();
             }

@@ -1,6 +1,7 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,26 @@ record Fill(
         long quantity,
         long timestamp,
         @Nullable Integer counterpartyAccountId,
-        @Nullable Booking booking) {}
+        @Nullable Booking booking)
+        implements JsonObject.Source {
+    @Override
+    public void addFields(JsonObject json) {
+        json.addObject("eventId", describeEventId(eventId))
+                .addNumber("accountId", accountId)
+                .addNumber("orderId", orderId)
+                .addText("clOrdId", clOrdId)
+                .addText("symbol", symbol)
+                .addText("side", side.name())
+                .addNumber("price", price)
+                .addNumber("quantity", quantity)
+                .addNumber("timestamp", timestamp)
+                .addValue("counterpartyAccountId", counterpartyAccountId)
+                .addValue("booking", booking);
+    }
+
+    static JsonObject.Source describeEventId(EventId id) {
+        return json -> json.addNumber("shard", id.shard())
+                .addNumber("origin", id.origin())
+                .addNumber("position", id.position());
+    }
+}

@@ -1,6 +1,7 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Prices;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -28,7 +29,8 @@ record FixOrder(
         long inDoubtQuantity,
         @Nullable EventId termsEventId,
         @Nullable Booking booking,
-        @Nullable QuoteSide quote) {
+        @Nullable QuoteSide quote)
+        implements JsonObject.Source {
     /**
      * @param requestedPrice the price of the last quote, which the venue may not have applied yet
      * @param withdrawn whether the dealer has replaced or cancelled the quote
@@ -167,5 +169,22 @@ record FixOrder(
 
     private State getAcceptedState() {
         return state == State.PENDING_NEW ? State.ACCEPTED : state;
+    }
+
+    @Override
+    public void addFields(JsonObject json) {
+        json.addNumber("id", id)
+                .addNumber("liveRequestId", liveRequestId)
+                .addText("clOrdId", clOrdId)
+                .addObject("terms", terms)
+                .addText("state", state.name())
+                .addNumber("filledQuantity", filledQuantity)
+                .addValue("filledValue", filledValue)
+                .addNumber("inDoubtQuantity", inDoubtQuantity)
+                .addValue("booking", booking)
+                .addValue("quote", quote);
+        if (termsEventId != null) {
+            json.addObject("termsEventId", Fill.describeEventId(termsEventId));
+        }
     }
 }

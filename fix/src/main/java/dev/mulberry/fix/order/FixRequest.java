@@ -6,6 +6,7 @@ import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import java.util.Objects;
@@ -27,7 +28,8 @@ record FixRequest(
         long orderId,
         long targetRequestId,
         @Nullable Terms terms,
-        @Nullable QuoteBatch quotes) {
+        @Nullable QuoteBatch quotes)
+        implements JsonObject.Source {
     enum Kind {
         POST,
         ORDER,
@@ -83,5 +85,19 @@ record FixRequest(
             case MASS_CANCEL -> new MassCancel(id, instrument);
             case QUOTE_BATCH -> throw new IllegalStateException("quote batch " + id + " is not a venue request");
         };
+    }
+
+    @Override
+    public void addFields(JsonObject json) {
+        json.addNumber("id", id)
+                .addText("kind", kind.name())
+                .addText("clOrdId", clOrdId)
+                .addNumber("site", site)
+                .addNumber("orderId", orderId)
+                .addNumber("targetRequestId", targetRequestId)
+                .addValue("quotes", quotes);
+        if (terms != null) {
+            json.addObject("terms", terms);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -18,7 +19,8 @@ record Terms(
         long quantity,
         long minQuantity,
         TimeInForce timeInForce,
-        @Nullable Integer priceProtectionBps) {
+        @Nullable Integer priceProtectionBps)
+        implements JsonObject.Source {
     Terms(Instrument instrument, Side side, long price, long quantity, long minQuantity, TimeInForce timeInForce) {
         this(instrument, side, price, quantity, minQuantity, timeInForce, null);
     }
@@ -42,5 +44,20 @@ record Terms(
     /** Returns whether a mass request for {@code scope}, which is null for all instruments, covers these terms. */
     boolean isInScope(@Nullable Instrument scope) {
         return scope == null || scope.id() == instrument.id();
+    }
+
+    @Override
+    public void addFields(JsonObject json) {
+        json.addObject(
+                        "instrument",
+                        fields -> fields.addNumber("id", instrument.id())
+                                .addText("symbol", instrument.symbol())
+                                .addNumber("shard", instrument.shard()))
+                .addText("side", side.name())
+                .addNumber("price", price)
+                .addNumber("quantity", quantity)
+                .addNumber("minQuantity", minQuantity)
+                .addText("timeInForce", timeInForce.name())
+                .addValue("priceProtectionBps", priceProtectionBps);
     }
 }

@@ -64,9 +64,9 @@ public final class MessageStore {
      */
     public List<String> readMessagePage(int firstSequence) {
         long firstKey = getKey(firstSequence);
-        List<String> blocks = store.getReader()
+        List<Object> blocks = store.getReader()
                 .queryRows(
-                        row -> row.getString(1),
+                        row -> row.getObject(1),
                         "SELECT text FROM messages WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1",
                         session,
                         firstKey);

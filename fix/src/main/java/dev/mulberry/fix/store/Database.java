@@ -76,6 +76,7 @@ public final class Database implements AutoCloseable {
             SCHEMA.forEach(database::update);
         }
         database.update(QUOTES_SCHEMA);
+
         database.update("PRAGMA user_version = " + FORMAT_VERSION);
         database.commit();
         return database;

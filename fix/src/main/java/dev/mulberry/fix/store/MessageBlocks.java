@@ -1,18 +1,22 @@
 package dev.mulberry.fix.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 
 /**
- * Joins the messages that a session sent during one database batch, which saves the database thread most of its inserts. A
- * row of the table {@code messages} holds one or more messages, under the key of its last one.
+ * Joins and compresses the messages that a session sent during one database batch, which saves the database thread most of
+ * its inserts and bytes. A row of the table {@code messages} holds one or more messages, under the key of its last one.
  */
 public final class MessageBlocks {
     /** Outside ISO 8859-1, so no message contains it. */
     private static final String SEPARATOR = "␞";
 
+    private static final int COMPRESSION_LEVEL = 1;
     private static final int TARGET_BLOCK_LENGTH = 16_000;
 
     private static final class Block {
@@ -30,7 +34,9 @@ public final class MessageBlocks {
         this.database = database;
     }
 
-    public static List<String> splitBlock(String block) {
+    /** Returns the messages of a row: a compressed block, or the text of one message. */
+    public static List<String> splitBlock(Object row) {
+        String block = row instanceof byte[] bytes ? new String(Zstd.decompress(bytes), UTF_8) : (String) row;
         return List.of(block.split(SEPARATOR, -1));
     }
 
@@ -51,6 +57,10 @@ public final class MessageBlocks {
     }
 
     private void insertBlock(Series series, Block block) {
-        database.update(Statement.PUT_MESSAGE.getSql(), series.session(), block.lastKey, block.text.toString());
+        database.update(
+                Statement.PUT_MESSAGE.getSql(),
+                series.session(),
+                block.lastKey,
+                Zstd.compress(block.text.toString().getBytes(UTF_8), COMPRESSION_LEVEL));
     }
 }

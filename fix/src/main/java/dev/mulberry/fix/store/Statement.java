@@ -9,7 +9,8 @@ public enum Statement {
             "INSERT INTO requests VALUES (?, ?, NULLIF(?, ''), ?, ?) ON CONFLICT (session, id) DO UPDATE SET open = excluded.open, json = excluded.json"),
     PUT_ORDER(
             "INSERT INTO orders VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET open = excluded.open, json = excluded.json"),
-    PUT_FILL("INSERT INTO unconfirmed_fills VALUES (?, ?, ?, ?, ?)"),
+    PUT_FILL(
+            "INSERT INTO unconfirmed_fills SELECT ?1, ?2, ?3, ?4, ?5 WHERE NOT EXISTS (SELECT 1 FROM unconfirmed_fills WHERE session = ?1 AND shard = ?2 AND origin = ?3 AND position = ?4 AND json = ?5)"),
     DELETE_FILL(
             "DELETE FROM unconfirmed_fills WHERE session = ? AND shard = ? AND origin = ? AND position = ? AND json ->> 'side' = ?"),
     /** Only in redo logs of format versions 2 and 3. */

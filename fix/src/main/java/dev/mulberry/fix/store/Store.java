@@ -25,18 +25,7 @@ public final class Store implements AutoCloseable {
     private static final long LAGGING_BYTES =
             Math.min(24L << 20, Runtime.getRuntime().maxMemory() / 64);
 
-    /** As the database falls behind, less urgent work stops first, which leaves room for the rest. */
-    public enum Urgency {
-        BULK(1),
-        BURST(2),
-        INTERACTIVE(4);
-
-        private final int lagFactor;
-
-        Urgency(int lagFactor) {
-            this.lagFactor = lagFactor;
-        }
-    }
+    private static final int INTERACTIVE_LAG_FACTOR = 4;
 
     private static final int MAX_EVICTIONS_PER_COMMIT = 64;
 
@@ -72,9 +61,12 @@ public final class Store implements AutoCloseable {
         return writer.getFailure();
     }
 
-    /** Returns whether work that writes must wait for the database. This bounds the rows in memory without blocking the loop. */
-    public boolean mustWait(Urgency urgency) {
-        return writer.getUnappliedBytes() > urgency.lagFactor * LAGGING_BYTES;
+    /**
+     * Returns whether work that writes must wait for the database. This bounds the rows in memory without blocking the loop.
+     * Work that is {@code backlogged} stops first, which leaves room for the other sessions.
+     */
+    public boolean mustWait(boolean backlogged) {
+        return writer.getUnappliedBytes() > (backlogged ? 1 : INTERACTIVE_LAG_FACTOR) * LAGGING_BYTES;
     }
 
     /** Returns the number of the open transaction. */

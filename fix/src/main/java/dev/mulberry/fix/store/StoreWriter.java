@@ -4,6 +4,7 @@ import dev.mulberry.storage.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,19 @@ import java.util.concurrent.TimeUnit;
 final class StoreWriter implements AutoCloseable {
     private static final long APPLY_INTERVAL_MILLIS = 200;
     private static final int MAX_CLEANUPS_PER_BATCH = 64;
+
+    /**
+     * Divides a batch into commits and checkpoints of about 700 KiB, so that the redo log's syncs wait behind smaller writes.
+     * It is off because it costs the database thread a fifth more time, and showed no gain on a shared disk. Turn it on if
+     * the latency has a peak every 200 ms. See journal/fix-gateway.md.
+     */
+    private static final boolean PACED_COMMITS = Boolean.getBoolean("mulberry.fix.pacedCommits");
+
+    private static final int WRITES_PER_COMMIT = 4_000;
+    private static final int PACED_CHECKPOINT_PAGE_COUNT = 125;
+
+    /** A batch that has taken this long makes no more partial commits, so that they cannot make the database fall behind. */
+    private static final long MAX_PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(APPLY_INTERVAL_MILLIS * 2 / 3);
 
     /** The event loop blocks while the database is this far behind. */
     private static final int MAX_UNAPPLIED_WRITE_COUNT = 500_000;
@@ -67,6 +81,10 @@ final class StoreWriter implements AutoCloseable {
     /** Brings {@code database} up to date with the redo log in {@code directory}. The caller closes the database. */
     StoreWriter(Path directory, Database database) throws IOException {
         this.database = database;
+        if (PACED_COMMITS) {
+            var _ = database.queryRows(
+                    row -> row.getInt(1), "PRAGMA wal_autocheckpoint = " + PACED_CHECKPOINT_PAGE_COUNT);
+        }
         log = replayLog(directory);
         commitDatabase(log.getLastReplayedNumber(), 0);
         var _ = databaseThread.scheduleAtFixedRate(
@@ -128,7 +146,7 @@ final class StoreWriter implements AutoCloseable {
         List<LoggedTransaction> logged = new ArrayList<>();
         for (Transaction transaction : transactions) {
             if (!transaction.writes().isEmpty()) {
-                transaction.writes().replaceAll(Write::serializeRecords);
+                transaction.writes().forEach(Write::serializeRecords);
                 logged.add(new LoggedTransaction(
                         transaction, log.appendTransaction(transaction.number(), transaction.writes())));
             }
@@ -148,10 +166,16 @@ final class StoreWriter implements AutoCloseable {
             }
             return;
         }
-        Map<Object, Write> writesByRow = new LinkedHashMap<>();
-        batch.forEach(logged -> logged.transaction().writes().forEach(write -> writesByRow.put(write.rowKey(), write)));
         MessageBlocks messages = new MessageBlocks(database);
-        for (Write write : writesByRow.values()) {
+        long startNanos = System.nanoTime();
+        int writeCount = 0;
+        for (Write write : mergeWrites(batch)) {
+            // A crash after such a partial commit replays the whole batch, and every statement can be repeated.
+            if (PACED_COMMITS
+                    && ++writeCount % WRITES_PER_COMMIT == 0
+                    && System.nanoTime() - startNanos < MAX_PACED_NANOS) {
+                database.commit();
+            }
             if (write.statement() == Statement.PUT_MESSAGE) {
                 messages.addMessage(write);
             } else if (write.statement().isCleanup()) {
@@ -164,6 +188,22 @@ final class StoreWriter implements AutoCloseable {
         continueCleanups();
         commitDatabase(batch.getLast().transaction().number(), batch.getLast().logPosition());
         batch.forEach(logged -> writePermits.release(logged.transaction().countPermits()));
+    }
+
+    /** Returns the last write of each row, in the order of their first writes. */
+    private static Collection<Write> mergeWrites(List<LoggedTransaction> batch) {
+        Map<Object, Write> writesByRow = LinkedHashMap.newLinkedHashMap(batch.stream()
+                .mapToInt(logged -> logged.transaction().writes().size())
+                .sum());
+        for (LoggedTransaction logged : batch) {
+            for (Write write : logged.transaction().writes()) {
+                Write superseded = writesByRow.put(write.rowKey(), write);
+                if (superseded != null && write.statement() == Statement.DELETE_FILL) {
+                    writesByRow.remove(write.rowKey());
+                }
+            }
+        }
+        return writesByRow.values();
     }
 
     /** Runs cleanups in their order until one deletes rows, which bounds what they add to a batch. */

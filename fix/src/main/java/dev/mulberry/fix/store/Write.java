@@ -1,6 +1,5 @@
 package dev.mulberry.fix.store;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,11 +9,10 @@ import java.util.List;
  */
 record Write(Object rowKey, Statement statement, List<Object> parameters) {
 
-    /** Returns the same write with each record replaced by its JSON. */
-    Write serializeRecords() {
-        List<Object> values = new ArrayList<>(parameters);
-        values.replaceAll(value -> value instanceof Record ? Database.formatJson(value) : value);
-        return new Write(rowKey, statement, values);
+    /** Replaces each record by its JSON. */
+    void serializeRecords() {
+        parameters.replaceAll(
+                value -> value instanceof JsonObject.Source source ? JsonObject.formatObject(source) : value);
     }
 
     /** Returns the number of changed rows. */

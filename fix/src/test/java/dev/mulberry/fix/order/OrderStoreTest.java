@@ -183,6 +183,34 @@ class OrderStoreTest {
         }
     }
 
+    @Test
+    @Timeout(60)
+    void replayingABatchThatTheDatabaseHoldsRepeatsNothing() throws Exception {
+        try (Store store = new Store(directory)) {
+            OrderStore orders = new OrderStore(store, SESSION);
+            MessageStore messages = new MessageStore(store, SESSION, new SessionProperties(store, SESSION));
+            while (lastId < 3) {
+                openIds.add(++lastId);
+                orders.addRequest(createRequest());
+                orders.saveOrder(createOrderInDoubt());
+                orders.getUnconfirmedFills().addFill(createFill(Side.BUY));
+                messages.appendMessage("message " + lastId);
+            }
+            StoreFixtures.commitAndWait(store);
+            while (StoreFixtures.listAppliedOrderIds(directory).isEmpty()) {
+                Thread.sleep(20);
+            }
+        }
+        StoreFixtures.forgetAppliedTransactions(directory);
+
+        try (Store store = new Store(directory)) {
+            assertMatchesModel(new OrderStore(store, SESSION));
+            assertThat(readSentMessages(store)).containsExactly("message 1", "message 2", "message 3");
+            assertThat(store.getReader().queryRows(row -> row.getLong(1), "SELECT position FROM unconfirmed_fills"))
+                    .containsExactly(1L, 2L, 3L);
+        }
+    }
+
     /** Releases up to 0.4.0 took the key from QuickFIX/J. */
     @Test
     void aDropCopyKeepsItsKeyInTheStore() {

@@ -3,6 +3,7 @@ package dev.mulberry.fix.session;
 import static dev.mulberry.fix.store.StoreFixtures.readAllMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.fix.store.MessageBlocks;
 import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.fix.store.StoreFixtures;
@@ -56,8 +57,8 @@ class MessageStoreTest {
             StoreFixtures.commitAndWait(store);
 
             while (!store.getReader()
-                    .queryRows(row -> row.getString(1), "SELECT text FROM messages LIMIT 2")
-                    .equals(List.of("new"))) {
+                    .queryRows(row -> MessageBlocks.splitBlock(row.getObject(1)), "SELECT text FROM messages LIMIT 2")
+                    .equals(List.of(List.of("new")))) {
                 Thread.sleep(20);
             }
 

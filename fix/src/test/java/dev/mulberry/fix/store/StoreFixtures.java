@@ -7,8 +7,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -39,18 +40,27 @@ public final class StoreFixtures {
         }
     }
 
+    /** Leaves the directory as a crash does when a batch's rows are committed and its transaction number is not. */
+    public static void forgetAppliedTransactions(Path directory) throws IOException {
+        try (Database database = Database.openForWriting(directory.resolve("sessions.db"))) {
+            assertThat(database.update("DELETE FROM properties WHERE name = 'applied_transaction'"))
+                    .isOne();
+            database.commit();
+        }
+    }
+
     public static void commitAndWait(Store store) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         store.commitTransaction(() -> durable.complete(true));
         assertThat(CompletableFuture.anyOf(durable, store.getFailure()).join()).isEqualTo(true);
     }
 
-    /** Every sequence number must have a stored message. */
+    /** Every sequence number must have a stored message, and no two the same, because pages can overlap. */
     public static List<String> readAllMessages(MessageStore messages) {
-        List<String> texts = new ArrayList<>();
+        Set<String> texts = new LinkedHashSet<>();
         while (texts.addAll(messages.readMessagePage(texts.size() + 1))) {
             assertThat(texts.size()).isLessThan(messages.getNextOutboundSequence());
         }
-        return texts;
+        return List.copyOf(texts);
     }
 }
