@@ -243,6 +243,20 @@ class WithdrawalTest extends ThreeSiteFixture {
     }
 
     @Test
+    void repeatedWithdrawalThatWasDeferredUnderRulesVersion3SparesLaterPostings() {
+        b.rulesVersion = 3;
+        sendMassCancel(a);
+        offerEverywhere(a, 90);
+        b.stamping = false;
+        b.commit(b.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 2, /* atAllSites= */ true));
+        b.stamping = true;
+        b.rulesVersion = 4;
+        venue.advancePastTimeouts();
+
+        assertLiveCounts(1, 0);
+    }
+
+    @Test
     void withdrawnRequestNeverRuns() {
         a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ false));
         a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 2, /* atAllSites= */ true));

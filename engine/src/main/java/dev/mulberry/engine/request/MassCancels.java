@@ -38,8 +38,13 @@ public final class MassCancels {
      * Otherwise an old id is taken for a new request, because a program that always uses one id must not be ignored.
      */
     boolean isRepeat(Request request, boolean afterReconnection) {
-        long ageNanos =
-                scopes.findAgeNanos(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
+        // A withdrawal that was deferred under rules version 3 has become a mass cancel of its target's instrument.
+        return isRepeatInScope(request, request.instrumentId, afterReconnection)
+                || isRepeatInScope(request, ALL_INSTRUMENTS, afterReconnection);
+    }
+
+    private boolean isRepeatInScope(Request request, int instrumentId, boolean afterReconnection) {
+        long ageNanos = scopes.findAgeNanos(scopes.findScope(request.accountId, instrumentId), request.requestId);
         return ageNanos != CancelScopes.UNKNOWN_AGE
                 && (afterReconnection || ageNanos <= state.settings().requestRetentionNanos());
     }
