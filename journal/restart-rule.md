@@ -59,3 +59,43 @@ Raft needs one thing from a disk: that a replica whose response counted toward a
 The model checks only that, with one promise and one collector. The first version also let uncounted replicas take the
 promise at any time, and did not finish for five in 200 s. Without that: 78,312 states for three replicas with unlimited
 restarts, and 1,468,040 for five with three restarts. Membership change is not modelled.
+
+## Two of three alive
+
+Under the rule above, a replica that restarts while another is down stops its shard until an operator acts. Call the restarted replica
+R, the live one P, and the one that is down D. The only quorum that P may not know of is R with D.
+
+| Rule | Verdict |
+|---|---|
+| Trust P if it led, or was up to date, when R stopped | Unsafe. R and D can elect and commit while P is cut off. Spin: `NO_REGISTRATION` |
+| At a clean shutdown, tell both peers the last position | My first design, and unsafe. R recovers from D, they commit, R is restored from a backup taken during the shutdown, and P still vouches for it. `TWO_WITNESSES` |
+| A lease on P's knowledge | Rests on clocks and on bounded pauses. Rejected on paper |
+| **R promises one peer to join no quorum without it** | Chosen. A clean shutdown is the case in which the promise costs nothing |
+
+The promise has a price. If P fails and D returns, R may not work with D. When D has restarted that is no loss, because D needs P's
+answer anyway. When D was only paused or cut off, it is a new outage. So replicas register 0.6 s after a connection reset that ended
+an active exchange, which suggests that the process exited, and otherwise only after 30 s. Neither guess affects safety.
+
+Two details were not in the first sketch:
+
+- The witness must count the entries that it has not synced. As leader, it can commit with R and D before its own disk has the entry.
+- Two of three voters could remove the third without its knowledge, and it would keep a stale registration. Placement adds before it
+  removes, so `removeMember` now refuses that change.
+
+`models/witness.pml` passes with 2,462,681 states. With messages in flight and a stopped state it had 30 million. Two broken variants
+passed at first: as in `restart.pml`, the collector chose its nonce at the start, so no replica could respond after a recovery. Without
+those variants I would have trusted a model that could not reach the interesting case.
+
+In the code, 20,000 ordinary fault schedules and 5,000 that keep a voter down passed, with 10,478 recoveries from a witness. Of seven
+bugs planted in the rule, 250 such schedules found three. `WitnessTest` found four, and all seven after one test was corrected and two
+were added. The simulator finds a witness without a registration at seed 137.
+
+## Cancels while a shard waits
+
+The other sites keep filling a posting whose cancel is stuck at a waiting shard. Moving the whole session would turn its open orders
+into unknown outcomes, and forwarding by the gateway would not help when the whole site is down. So the client library sends a copy of the
+cancel to another site after 3 s, on a second session. Any site accepts a cancel, and a copy is harmless. The delay exceeds an election
+and the 2 s after which a gateway sends the session to another node. The addresses come with the logon, so applications need no change.
+
+"Harmless" was wrong for a mass cancel. In 2 of 600 simulator seeds, the waiting site imported the copy and then ran an order that the
+session had sent before it. The copy now withdraws the session's unanswered requests by name, as after a move.

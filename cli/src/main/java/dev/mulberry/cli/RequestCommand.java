@@ -72,7 +72,11 @@ abstract class RequestCommand extends SessionCommand {
         if (isFinal) {
             requireKnownTarget(handle.getOutcome().join(), resolution);
         } else if (request.isCancel()) {
-            printNote("The cancel is accepted at this site and becomes final when the other sites answer.");
+            printNote(
+                    reports.isEmpty()
+                            ? "The cancel is pending: "
+                                    + handle.getFirstAnswer().join().detail() + "."
+                            : "The cancel is accepted at this site and becomes final when the other sites answer.");
         } else {
             throw new MulberryException(
                     Reason.OUTCOME_UNKNOWN,

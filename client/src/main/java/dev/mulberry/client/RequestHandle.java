@@ -40,7 +40,10 @@ public final class RequestHandle {
         return List.copyOf(reports);
     }
 
-    /** Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. */
+    /**
+     * Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. If another
+     * site accepts a relayed cancel first, the outcome is {@code CANCEL_PENDING} without a report.
+     */
     public CompletableFuture<Outcome> getFirstAnswer() {
         return firstAnswer;
     }

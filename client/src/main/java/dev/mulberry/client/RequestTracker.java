@@ -5,6 +5,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.SessionListener;
@@ -134,6 +135,18 @@ final class RequestTracker implements SessionListener {
             handle.completeOutcome(ReportType.CANCEL_PENDING, Reason.NONE, "");
         }
         delegate.onMassCancelAccepted(request);
+    }
+
+    @Override
+    public void onCancelRelayed(Request cancel, int site) {
+        RequestHandle handle = handlesById.get(cancel.requestId());
+        if (handle != null) {
+            String detail =
+                    "site " + Protocol.formatSite(site) + " has accepted it, and the session's site has not answered";
+            handle.getFirstAnswer()
+                    .complete(new Outcome(cancel, ReportType.CANCEL_PENDING, Reason.NONE, detail, List.of()));
+        }
+        delegate.onCancelRelayed(cancel, site);
     }
 
     @Override

@@ -85,6 +85,11 @@ final class SessionLoop {
                 connection.connect(bootstrap, sslContext);
                 return connection;
             }
+
+            @Override
+            public Connector withAddresses(List<InetSocketAddress> otherAddresses) {
+                return createConnector(otherAddresses, driver);
+            }
         };
     }
 

@@ -72,7 +72,8 @@ final class FakeGateway implements AutoCloseable {
             writer.endFrame(writer.beginFrame(new LogonAcceptedEncoder())
                     .nodeId(1)
                     .siteCount((short) 3)
-                    .shardCount((short) 1));
+                    .shardCount((short) 1)
+                    .otherSites(""));
         } else if (frame.getTemplateId() == SubscribeReportsDecoder.TEMPLATE_ID) {
             StreamPositionsEncoder positions = writer.beginFrame(new StreamPositionsEncoder());
             positions.cursorsCount(1).next().shard((short) 0).putCursor(0, 0, 0);

@@ -18,6 +18,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,7 +97,8 @@ final class SessionBenchmark {
                     connector.links().get(linkIndex),
                     input.beginFrame(new LogonAcceptedEncoder())
                             .siteCount((short) 3)
-                            .shardCount((short) instruments.length));
+                            .shardCount((short) instruments.length)
+                            .otherSites(""));
         }
         prefetchedObjects[index] = cores[index].getPrefetchedObjects();
         activeLinks[index] = connector.links().get(0);
@@ -149,6 +151,11 @@ final class SessionBenchmark {
     }
 
     private record DiscardingConnector(List<Listener> links) implements Connector, Connector.Connection {
+        @Override
+        public Connector withAddresses(List<InetSocketAddress> addresses) {
+            return this;
+        }
+
         @Override
         public int getNodeCount() {
             return 3;

@@ -3,14 +3,20 @@ package dev.mulberry.server;
 import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.SiteAddresses;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.network.PeerDirectory;
 import dev.mulberry.server.tls.RevokedKeys;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -20,9 +26,11 @@ import org.slf4j.LoggerFactory;
 final class ClusterFileWatcher implements PeerDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFileWatcher.class);
     private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+    private static final int ADVERTISED_NODES_PER_SITE = 3;
 
     private final int localNodeId;
     private volatile ClusterConfiguration cluster;
+    private volatile String otherSiteAddresses;
     private final Set<String> revokedKeyHashes = ConcurrentHashMap.newKeySet();
     private boolean isRevokedKeysFileReadable = true;
     private long modificationTimeMillis;
@@ -31,6 +39,7 @@ final class ClusterFileWatcher implements PeerDirectory {
     ClusterFileWatcher(ClusterConfiguration cluster, int localNodeId) {
         this.cluster = cluster;
         this.localNodeId = localNodeId;
+        otherSiteAddresses = formatOtherSiteAddresses();
         reloadRevokedKeys();
     }
 
@@ -47,6 +56,28 @@ final class ClusterFileWatcher implements PeerDirectory {
     @Override
     public boolean isKeyRevoked(String keyHash) {
         return revokedKeyHashes.contains(keyHash);
+    }
+
+    @Override
+    public String getOtherSiteAddresses() {
+        return otherSiteAddresses;
+    }
+
+    /** Each node lists different nodes, which spreads a failed site's cancels. */
+    private String formatOtherSiteAddresses() {
+        Map<Integer, List<InetSocketAddress>> addressesBySite = new TreeMap<>();
+        for (NodeConfiguration node : cluster.nodes()) {
+            addressesBySite
+                    .computeIfAbsent(NodeId.getSite(node.nodeId()), _ -> new ArrayList<>())
+                    .add(InetSocketAddress.createUnresolved(
+                            node.addresses().host(), node.addresses().clientPort()));
+        }
+        addressesBySite.remove(NodeId.getSite(localNodeId));
+        addressesBySite.values().forEach(addresses -> Collections.rotate(addresses, localNodeId));
+        return SiteAddresses.formatSites(addressesBySite.values().stream()
+                .map(addresses ->
+                        addresses.stream().limit(ADVERTISED_NODES_PER_SITE).toList())
+                .toList());
     }
 
     /** Only adds keys, so that a file that is being copied readmits none. */
@@ -77,6 +108,7 @@ final class ClusterFileWatcher implements PeerDirectory {
             candidate.requireSameShape(previous);
             var _ = candidate.getNode(NodeId.formatName(localNodeId));
             cluster = candidate;
+            otherSiteAddresses = formatOtherSiteAddresses();
         } catch (ConfigurationException e) {
             LOGGER.error("keeping the previous configuration: {}", e.getMessage());
         }

@@ -1,6 +1,8 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MulberryException;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
@@ -15,6 +17,9 @@ public interface Connector {
 
     /** Starts to connect to node {@code nodeIndex}, from 0 to {@code getNodeCount() - 1}. */
     Connection openConnection(int nodeIndex, Listener listener);
+
+    /** Returns a connector like this one for the nodes at {@code addresses}, which belong to another site. */
+    Connector withAddresses(List<InetSocketAddress> addresses);
 
     /** An ordered, reliable byte stream. */
     interface Connection {

@@ -16,6 +16,8 @@ import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.NodeReadyDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.SiteAddresses;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -59,6 +61,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     private @Nullable FrameWriter output;
     private @Nullable LogonDetails logon;
+    private List<List<InetSocketAddress>> otherSites = List.of();
     private boolean closed;
     private boolean nodeReady;
     private boolean heartbeatOutstanding;
@@ -109,6 +112,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Returns how long the node has owed an answer and sent nothing. */
     long getSilenceNanos(long nowNanos) {
         return waitingSinceNanos == NOT_WAITING ? 0 : nowNanos - waitingSinceNanos;
+    }
+
+    List<List<InetSocketAddress>> getOtherSites() {
+        return otherSites;
     }
 
     long getLogonNanos() {
@@ -239,6 +246,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         switch (frame.getTemplateId()) {
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
                 LogonAcceptedDecoder accepted = frame.decode(new LogonAcceptedDecoder());
+                otherSites = SiteAddresses.parseSites(accepted.otherSites());
                 logon = new LogonDetails(
                         accepted.accountId(),
                         accepted.role(),

@@ -121,6 +121,22 @@ final class PendingRequests {
                 options.getRequestTimeout());
     }
 
+    /** Has this session's mass cancels withdraw, at all sites, what the session of {@code source} may still start at its own. */
+    void addRemoteRequests(PendingRequests source) {
+        uncertainRequests.addAll(source.uncertainRequests);
+        source.entriesById.values().forEach(entry -> uncertainRequests.addRequest(entry.request));
+        uncertainRequests.onSiteChanged();
+    }
+
+    /** Returns whether this site has yet to give {@code request} any answer. */
+    boolean isUnanswered(Request request) {
+        Entry entry = entriesById.get(request.requestId());
+        return entry != null
+                && entry.request.equals(request)
+                && !entry.acceptanceReported
+                && entry.repeatedThroughTimestamp == 0;
+    }
+
     /** Returns whether a request has been answered since the previous call. */
     boolean takeAnswered() {
         boolean result = answered;

@@ -26,6 +26,7 @@ import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,7 @@ public final class SessionCore {
     private final Cursors cursors;
     private final PendingRequests requests;
     private final PendingQueries queries;
+    private final CancelRelay cancelRelay;
     private final ReportStream reports;
     private final ReportWindow window;
     private final StreamStart streamStart = new StreamStart();
@@ -61,6 +63,7 @@ public final class SessionCore {
     private SiteLinks links;
     private @Nullable LogonDetails logon;
     private boolean closed;
+    private boolean hasSentCancel;
 
     public SessionCore(
             Connector connector,
@@ -79,6 +82,17 @@ public final class SessionCore {
         this.cursors = options.getResumeToken().createCursors();
         this.requests = new PendingRequests(cursors, codecs.requests, options, listener);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
+        this.cancelRelay = new CancelRelay(
+                options.getCancelRelayDelay(),
+                requests,
+                (addresses, relayListener) -> new SessionCore(
+                        connector.withAddresses(addresses),
+                        options.withDefaults().withCancelRelayDelay(Duration.ZERO),
+                        relayListener,
+                        codecs,
+                        nanoClock,
+                        random),
+                listener);
         this.reports = new ReportStream(codecs, cursors, requests, listener);
         this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
@@ -94,7 +108,12 @@ public final class SessionCore {
             listener.onRejected(
                     request, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
         } else {
-            requests.addRequest(request, links.getWriter(), nanoClock.getAsLong());
+            long nowNanos = nanoClock.getAsLong();
+            requests.addRequest(request, links.getWriter(), nowNanos);
+            if (request.isCancel()) {
+                hasSentCancel = true;
+                cancelRelay.addCancel(request, nowNanos);
+            }
         }
     }
 
@@ -173,12 +192,19 @@ public final class SessionCore {
             activeLink.clearAnswerDeadline();
         }
         deadlineNanos = Math.min(deadlineNanos, links.poll(nowNanos, answerExpected));
+        if (hasSentCancel) {
+            deadlineNanos = Math.min(deadlineNanos, cancelRelay.poll(nowNanos));
+        }
         return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
     }
 
     /** Logs out. Requests that were sent and not answered end as {@code OUTCOME_UNKNOWN}. */
     public void close() {
         closeSession(null);
+    }
+
+    PendingRequests getRequests() {
+        return requests;
     }
 
     private long getShardMask() {
@@ -193,6 +219,7 @@ public final class SessionCore {
         if (!closed) {
             closed = true;
             links.close(/* logOut= */ cause == null);
+            cancelRelay.close();
             requests.abandonRequests(request -> true, CLOSED_DETAIL);
             MulberryException failure =
                     cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL);
@@ -209,6 +236,7 @@ public final class SessionCore {
         public void onActivated(LogonDetails newLogon, GatewayLink link) {
             logon = newLogon;
             updatePrefetchedObjects(newLogon, link);
+            cancelRelay.setOtherSites(link.getOtherSites());
             window.startLink(link);
             FrameWriter writer = link.getWriter();
             boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();

@@ -43,6 +43,12 @@ public interface SessionListener {
 
     default void onMassCancelAccepted(Request request) {}
 
+    /**
+     * Reports that {@code site} has accepted a copy of a cancel or mass cancel that the session's own site has not answered. Its
+     * reports follow once the session's site works again, or after a move.
+     */
+    default void onCancelRelayed(Request cancel, int site) {}
+
     /** Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void. */
     default void onHistoryLost(EventId lastSurvivor) {}
 

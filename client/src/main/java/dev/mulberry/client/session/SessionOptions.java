@@ -18,6 +18,7 @@ public final class SessionOptions {
     private Duration failoverTimeout = Duration.ofMillis(260);
     private Duration connectTimeout = Duration.ofSeconds(30);
     private Duration requestTimeout = Duration.ofSeconds(30);
+    private Duration cancelRelayDelay = Duration.ofSeconds(3);
     private int maxPendingRequests = 65_536;
     private int reportWindowBytes = ReportWindow.UNLIMITED;
 
@@ -86,6 +87,12 @@ public final class SessionOptions {
     /** Sets how long an unanswered query or request is retried. Cancels are retried without limit. Default: 30 s. */
     public SessionOptions withRequestTimeout(Duration timeout) {
         return copyWith(copy -> copy.requestTimeout = requireMillis("requestTimeout", timeout));
+    }
+
+    /** Sets how long a cancel may be unanswered before a copy goes to another site; zero for never. Default: 3 s. */
+    public SessionOptions withCancelRelayDelay(Duration delay) {
+        return copyWith(
+                copy -> copy.cancelRelayDelay = delay.isZero() ? delay : requireMillis("cancelRelayDelay", delay));
     }
 
     /** Sets the number of unanswered requests at which more are {@code OVERLOADED}; twice that for cancels. Default: 65,536. */
@@ -157,6 +164,10 @@ public final class SessionOptions {
         return requestTimeout;
     }
 
+    Duration getCancelRelayDelay() {
+        return cancelRelayDelay;
+    }
+
     int getMaxPendingRequests() {
         return maxPendingRequests;
     }
@@ -176,6 +187,7 @@ public final class SessionOptions {
         copy.failoverTimeout = failoverTimeout;
         copy.connectTimeout = connectTimeout;
         copy.requestTimeout = requestTimeout;
+        copy.cancelRelayDelay = cancelRelayDelay;
         copy.maxPendingRequests = maxPendingRequests;
         copy.reportWindowBytes = reportWindowBytes;
         change.accept(copy);

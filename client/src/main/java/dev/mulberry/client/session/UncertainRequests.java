@@ -43,6 +43,10 @@ final class UncertainRequests {
         }
     }
 
+    void addAll(UncertainRequests source) {
+        targetsById.putAll(source.targetsById);
+    }
+
     void onSiteChanged() {
         targetsById.replaceAll((requestId, target) -> new Target(target.instrumentId(), true));
     }

@@ -25,9 +25,13 @@ import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
 import dev.mulberry.protocol.WithdrawRequestDecoder;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -44,6 +48,7 @@ final class FakeSite implements Connector {
 
     final List<FakeConnection> connections = new ArrayList<>();
     final NodeState[] nodeStates = {NodeState.RUNNING, NodeState.RUNNING, NodeState.RUNNING};
+    final Map<String, FakeSite> otherSites = new LinkedHashMap<>();
     int site;
     boolean startsStreams = true;
 
@@ -63,6 +68,11 @@ final class FakeSite implements Connector {
         return connection;
     }
 
+    @Override
+    public Connector withAddresses(List<InetSocketAddress> addresses) {
+        return otherSites.get(addresses.get(0).getHostString());
+    }
+
     /** Returns the only open connection that has subscribed to reports. */
     FakeConnection getActive() {
         List<FakeConnection> active = connections.stream()
@@ -78,6 +88,7 @@ final class FakeSite implements Connector {
 
     void deliverMessages() {
         List.copyOf(connections).forEach(FakeConnection::deliverMessages);
+        otherSites.values().forEach(FakeSite::deliverMessages);
     }
 
     final class FakeConnection implements Connection {
@@ -225,7 +236,10 @@ final class FakeSite implements Connector {
                         accepted -> accepted.role(AccountRole.TRADER)
                                 .nodeId(site * 256 + nodeIndex + 1)
                                 .siteCount((short) 3)
-                                .shardCount((short) 2));
+                                .shardCount((short) 2)
+                                .otherSites(otherSites.keySet().stream()
+                                        .map(host -> host + ":7400")
+                                        .collect(Collectors.joining(";"))));
             }
         }
     }

@@ -90,6 +90,11 @@ abstract class SessionFixture implements SessionListener {
     }
 
     @Override
+    public void onCancelRelayed(Request cancel, int acceptingSite) {
+        events.add("relayed " + cancel.requestId() + " to " + acceptingSite);
+    }
+
+    @Override
     public void onHistoryLost(EventId lastSurvivor) {
         events.add("lost after " + lastSurvivor);
     }

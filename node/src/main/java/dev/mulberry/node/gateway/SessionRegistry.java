@@ -194,7 +194,8 @@ final class SessionRegistry {
                 .role(account.role())
                 .nodeId(context.getNode().getNodeId())
                 .siteCount((short) topology.getSiteCount())
-                .shardCount((short) topology.getShardCount()));
+                .shardCount((short) topology.getShardCount())
+                .otherSites(context.getNode().getOtherSiteAddresses()));
     }
 
     private void startStreams(Session session, int accountId, SubscribeReportsDecoder request) {

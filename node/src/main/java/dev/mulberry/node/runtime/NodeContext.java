@@ -7,6 +7,7 @@ import dev.mulberry.node.control.SecretHash;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** What all loops of one node share. Thread-safe. */
 public final class NodeContext {
@@ -30,6 +31,7 @@ public final class NodeContext {
     private volatile boolean draining;
     private volatile boolean warmingUp;
     private volatile boolean shuttingDown;
+    private volatile Supplier<String> otherSiteAddresses = () -> "";
 
     public NodeContext(
             int nodeId, Topology topology, NodeSettings settings, ClockGuard clockGuard, ReferenceData referenceData) {
@@ -163,6 +165,16 @@ public final class NodeContext {
 
     public void setDraining(boolean draining) {
         this.draining = draining;
+    }
+
+    /** Returns the value of {@code LogonAccepted.otherSites}. */
+    public String getOtherSiteAddresses() {
+        return otherSiteAddresses.get();
+    }
+
+    /** Sets the {@code source} of that value, which must be thread-safe. */
+    public void setOtherSiteAddresses(Supplier<String> source) {
+        otherSiteAddresses = source;
     }
 
     public boolean isShuttingDown() {

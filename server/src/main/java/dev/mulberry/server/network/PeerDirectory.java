@@ -11,6 +11,11 @@ public interface PeerDirectory {
     /** Resolves the peer address of {@code nodeId}. May block. */
     Optional<InetSocketAddress> findPeerAddress(int nodeId);
 
+    /** Returns the client addresses of the other sites, in the format of {@code LogonAccepted.otherSites}. */
+    default String getOtherSiteAddresses() {
+        return "";
+    }
+
     /** Returns whether the key with {@code keyHash} has been replaced, so that its holder is no peer. */
     default boolean isKeyRevoked(String keyHash) {
         return false;

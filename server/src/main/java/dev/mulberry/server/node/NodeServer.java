@@ -41,6 +41,7 @@ public final class NodeServer {
                 Sockets.createIoHandlerFactory(),
                 environment.failureHandler());
         node = new Node(config, fileSystem, new ThreadRuntime());
+        node.getContext().setOtherSiteAddresses(environment.peerDirectory()::getOtherSiteAddresses);
         Counters counters = node.getContext().getCounters();
         logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());
         peers = new PeerNetwork(

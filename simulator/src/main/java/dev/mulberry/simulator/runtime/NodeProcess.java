@@ -7,10 +7,13 @@ import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.SiteAddresses;
 import dev.mulberry.storage.BackgroundExecutor;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -47,6 +50,12 @@ final class NodeProcess implements NodeRuntime {
         createLoops(LoopRole.GATEWAY, config.settings().gatewayLoopCount());
         createLoops(LoopRole.CONTROL, 1);
         node = new Node(config, host.getDisk(), this);
+        node.getContext()
+                .setOtherSiteAddresses(() -> SiteAddresses.formatSites(IntStream.range(
+                                0, config.topology().getSiteCount())
+                        .filter(site -> site != host.getSite())
+                        .mapToObj(site -> List.of(InetSocketAddress.createUnresolved(NodeId.formatSiteName(site), 1)))
+                        .toList()));
         node.getWriteAheadLog().setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog())::wake);
         loopsByRole.values().forEach(loops -> loops.forEach(SimulatedLoop::wake));
         if (cluster.getSettings().hasNtp()) {

@@ -9,6 +9,8 @@ import dev.mulberry.client.session.SessionCodecs;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.node.runtime.NodeId;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +116,14 @@ public final class SessionDriver {
         @Override
         public Connection openConnection(int nodeIndex, Listener listener) {
             return new ClientLink(scheduler, nodes.get(nodeIndex), new PollingListener(listener), () -> isReading);
+        }
+
+        /** A simulated node advertises each other site by its name. */
+        @Override
+        public Connector withAddresses(List<InetSocketAddress> addresses) {
+            cluster.getRecorder().recordOccurrence("client.cancel_relay", addresses);
+            return new SiteConnector(
+                    cluster.getNodes(NodeId.parseSiteName(addresses.getFirst().getHostString())));
         }
     }
 

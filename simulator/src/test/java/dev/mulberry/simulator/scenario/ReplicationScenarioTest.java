@@ -2,7 +2,9 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.raft.RaftGroup;
@@ -210,6 +212,22 @@ class ReplicationScenarioTest extends Scenario {
 
         assertThat(buy(trader, 5)).isEqualTo(5);
         assertThat(getCounter("a1", "witnessed_recoveries")).isPositive();
+    }
+
+    @Test
+    void cancelReachesTheOtherSitesWhileItsShardWaits() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<Post> posting = postOffer(dealer, 300);
+        getNode("a1").kill();
+        getNode("a2").kill();
+
+        TrackedRequest<Cancel> cancel = dealer.send(id -> Cancel.of(id, posting.getRequest()));
+        runForMillis(SEVERAL_ELECTIONS_MILLIS + 500);
+
+        assertThat(cancel.isAnswered()).isFalse();
+        assertThat(buyLocally(connectTrader("b"), 1)).isZero();
+        assertThat(buyLocally(connectTrader("c"), 1)).isZero();
     }
 
     @Test

@@ -1,0 +1,95 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.ReportType;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CancelRelayTest extends SessionFixture {
+    private static final int DELAY_MILLIS = 3020;
+
+    private final FakeSite siteB = new FakeSite(1);
+    private final FakeSite siteC = new FakeSite(2);
+
+    @BeforeEach
+    void advertiseOtherSites() {
+        site.otherSites.put("b1", siteB);
+        site.otherSites.put("::1", siteC);
+    }
+
+    @Test
+    void onlyAnUnansweredCancelIsCopiedAndItsReportsStillComeFromItsOwnSite() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendRequest(new Cancel(2, BOND, 1));
+        sendRequest(new Cancel(3, BOND, 1));
+        answerCancel(site, 3, 1);
+
+        advanceMillis(DELAY_MILLIS);
+        assertThat(siteB.getActive().requestIds).containsExactly(2L);
+        answerCancel(siteB, 2, 9);
+        answerCancel(site, 2, 2);
+
+        assertEvents("CANCELLED 3", "relayed 2 to 1", "CANCELLED 2");
+        assertThat(siteB.connections).allMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void newestMassCancelReachesTheThirdSiteWhileTwoAreDown() {
+        startSession(OPTIONS);
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.PAUSED);
+        sendRequest(new MassCancel(1, null));
+        sendRequest(new MassCancel(2, null));
+
+        advanceMillis(2 * DELAY_MILLIS);
+        assertThat(siteC.getActive().requestIds).containsExactly(2L);
+        siteC.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
+
+        assertEvents("relayed 2 to 2");
+    }
+
+    @Test
+    void massCancelWithdrawsTheEarlierOrdersThatWaitAtTheFirstSite() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendRequest(new MassCancel(2, null));
+        sendOrder(3);
+
+        advanceMillis(DELAY_MILLIS);
+
+        assertThat(siteB.getActive().withdrawnIds).containsExactly(1L);
+    }
+
+    @Test
+    void closingTheSessionClosesItsRelay() {
+        startSession(OPTIONS);
+        sendRequest(new Cancel(2, BOND, 1));
+        advanceMillis(DELAY_MILLIS);
+
+        core.close();
+
+        assertThat(siteB.connections).isNotEmpty().allMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void delayOfZeroDisablesTheRelay() {
+        startSession(OPTIONS.withCancelRelayDelay(Duration.ZERO));
+        sendRequest(new Cancel(2, BOND, 1));
+
+        advanceMillis(DELAY_MILLIS);
+
+        assertThat(siteB.connections).isEmpty();
+    }
+
+    private void answerCancel(FakeSite answeringSite, long requestId, long position) {
+        answeringSite.getActive().sendReport(requestId, position, report -> report.reportType(ReportType.CANCELLED));
+        advanceMillis(2);
+    }
+}
