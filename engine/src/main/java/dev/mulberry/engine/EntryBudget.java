@@ -7,7 +7,6 @@ import dev.mulberry.engine.state.WorkBudget;
 final class EntryBudget {
     private static final int STEPS_PER_ENTRY = 192;
     private static final int STEPS_PER_COMMAND = 4;
-    private static final int MIN_STEPS_PER_KIND = 32;
 
     /** Covers a step that logs an event. */
     private static final long GRANTED_ROWS_PER_STEP = WorkBudget.ROWS_PER_STEP + WorkBudget.ROWS_PER_EVENT;
@@ -38,9 +37,9 @@ final class EntryBudget {
         grantSteps(eventCount);
     }
 
-    /** Leaves the next kind of work a few steps, whatever the earlier kinds have spent. */
-    void ensureMinimum() {
-        budget.ensureRows(MIN_STEPS_PER_KIND * GRANTED_ROWS_PER_STEP);
+    /** Leaves the next kind of work {@code stepCount} steps, whatever the earlier kinds have spent. */
+    void ensureSteps(int stepCount) {
+        budget.ensureRows(stepCount * GRANTED_ROWS_PER_STEP);
     }
 
     void spendSteps(int stepCount) {

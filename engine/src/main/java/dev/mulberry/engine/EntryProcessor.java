@@ -28,6 +28,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.OrderProcessor;
+import dev.mulberry.engine.policy.OrderProcessor.StepKind;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.request.Lifecycle;
@@ -43,6 +44,9 @@ import org.agrona.DirectBuffer;
  */
 final class EntryProcessor {
     private static final int SHARED_ACKNOWLEDGEMENT_RULES_VERSION = 2;
+    private static final int MIN_SCAN_STEPS = 128;
+    private static final int MIN_STEPS_PER_KIND = 32;
+    private static final StepKind[] STEP_KINDS = StepKind.values();
     private static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -105,22 +109,23 @@ final class EntryProcessor {
     /** Comes last, so that it never delays the consequences of a command. Each kind of work has a minimum, so none starves another. */
     private void runBackgroundWork() {
         long nowNanos = state.clock().getShardTimeNanos();
-        if (state.hasRowBudget() && canRunSteps()) {
-            budget.ensureMinimum();
-            while (!budget.isExhausted() && orderProcessor.getNextDeadlineNanos() <= nowNanos) {
-                orderProcessor.runStep();
-                budget.spendSteps(1);
-            }
-            budget.ensureMinimum();
-            while (!budget.isExhausted() && orderProcessor.getNextBackgroundNanos() <= nowNanos) {
-                budget.spendSteps(orderProcessor.runBackgroundStep());
-            }
-        }
-        budget.ensureMinimum();
+        budget.ensureSteps(MIN_SCAN_STEPS);
         while (!budget.isExhausted() && lifecycle.getNextScanNanos() <= nowNanos && log.canAppend()) {
             budget.spendSteps(1);
             lifecycle.runScanStep();
-            runSteps();
+            if (!state.hasRowBudget()) {
+                runSteps();
+            }
+        }
+        if (!state.hasRowBudget() || !canRunSteps()) {
+            return;
+        }
+        runSteps();
+        for (StepKind kind : STEP_KINDS) {
+            budget.ensureSteps(MIN_STEPS_PER_KIND);
+            while (!budget.isExhausted() && orderProcessor.getDueNanos(kind) <= nowNanos) {
+                budget.spendSteps(orderProcessor.runStep(kind));
+            }
         }
     }
 
@@ -230,7 +235,7 @@ final class EntryProcessor {
             boolean urgent = lifecycle.hasUrgentWork();
             boolean hasOrderStep = orderProcessor.getNextDeadlineNanos() <= nowNanos;
             // Earlier rules park between commands.
-            boolean hasParkingStep = !state.hasRowBudget() && orderProcessor.getNextBackgroundNanos() <= nowNanos;
+            boolean hasParkingStep = !state.hasRowBudget() && orderProcessor.getDueNanos(StepKind.PARKING) <= nowNanos;
             if (!(urgent || hasOrderStep || hasParkingStep) || !canRunSteps()) {
                 return;
             }
@@ -240,7 +245,7 @@ final class EntryProcessor {
             } else if (hasOrderStep) {
                 orderProcessor.runStep();
             } else {
-                stepCount = orderProcessor.runBackgroundStep();
+                stepCount = orderProcessor.runStep(StepKind.PARKING);
             }
             budget.spendSteps(stepCount);
         }

@@ -118,6 +118,24 @@ class WorkBudgetTest {
         assertThat(site.findLastAnswer(lastId).getReason()).isEqualTo(Reason.HALTED);
     }
 
+    @Test
+    void sweepAdvancesWhileEachOfItsStepsCausesALongReview() {
+        for (int count = 0; count < 1000; count++) {
+            site.offer(++lastId, PRICE, 1000, 1000);
+        }
+        sendLargeOrders(3000, TimeInForce.DAY, 1, 0);
+
+        site.commit(site.commands.writeMassCancel(TestSite.DEALER, ++lastId, INSTRUMENT));
+        for (int entryCount = 0; entryCount < 10; entryCount++) {
+            site.commit(0);
+        }
+
+        assertThat(site.engine.getBookLevels(INSTRUMENT, Side.SELL, 1)).isEmpty();
+        assertThat(site.findEvents(EventType.CANCEL_PENDING).size()
+                        + site.findEvents(EventType.CANCELLED).size())
+                .isGreaterThanOrEqualTo(1000);
+    }
+
     private void postAllOrNoneBlocks() {
         for (int count = 0; count < POSTING_COUNT; count++) {
             site.offer(++lastId, PRICE, 1000, 1000);

@@ -6,6 +6,7 @@ import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.Table;
@@ -19,6 +20,12 @@ final class BookReviewer {
     /** Orders that fill leave the book, so a step may spend more on them than on those that it passes over. */
     private static final int MAX_ROWS_PER_STEP = 16 * WorkBudget.MAX_ROWS_PER_LOOP;
 
+    private static final int MAX_SKIPPED_ROWS_PER_STEP = 4 * WorkBudget.MAX_ROWS_PER_LOOP;
+    private static final int ROWS_PER_ATTEMPT = 4;
+
+    /** About what a command adds to the budget. A first step that wastes more is not repeated within its entry. */
+    private static final int MAX_REPEATED_SKIPPED_ROWS = 32;
+
     /** Exceeds all that a book can hold, and leaves room to add to it. */
     private static final long MAX_QUANTITY_AHEAD = Long.MAX_VALUE / 4;
 
@@ -29,8 +36,11 @@ final class BookReviewer {
     /** 1 if the book has changed since the cursor passed its first order. */
     private static final int STALE = LAYOUT.addInt();
 
+    private static final int NEXT_FIRST_STEP_NANOS = LAYOUT.addLong();
+
     private final Books books;
     private final Postings postings;
+    private final ShardClock clock;
     private final WorkBudget budget;
     private final WaitingOrders orders;
     private final OrderExecutor executor;
@@ -42,9 +52,13 @@ final class BookReviewer {
     /** What the orders that a step has passed are gathering. Valid during one step, so not part of the state. */
     private long quantityAhead;
 
+    /** Likewise, the rows that a step has spent on orders that filled nothing. */
+    private long skippedRowCount;
+
     BookReviewer(ShardState state, WaitingOrders orders, OrderExecutor executor) {
         books = state.books();
         postings = state.postings();
+        clock = state.clock();
         budget = state.budget();
         this.orders = orders;
         this.executor = executor;
@@ -54,7 +68,17 @@ final class BookReviewer {
 
     void startReview(int book) {
         quantityAhead = 0;
-        int nextRow = reviewOrders(book, orders.findBest(book));
+        if (clock.getShardTimeNanos() < reviews.get(book, NEXT_FIRST_STEP_NANOS)) {
+            deferRest(book, orders.findBest(book));
+            return;
+        }
+        deferRest(book, reviewOrders(book, orders.findBest(book)));
+        if (skippedRowCount > MAX_REPEATED_SKIPPED_ROWS) {
+            reviews.set(book, NEXT_FIRST_STEP_NANOS, clock.getShardTimeNanos() + 1);
+        }
+    }
+
+    private void deferRest(int book, int nextRow) {
         if (nextRow != NO_ROW && orders.getReviewCursor(book) != NO_ROW) {
             reviews.setInt(book, STALE, 1);
         } else if (nextRow != orders.getReviewCursor(book)) {
@@ -93,19 +117,24 @@ final class BookReviewer {
         // Queued orders gather at their timers, so only a resting order has use for a posting without a local share.
         int weight = orders.hasRestingOrders(book) ? Postings.WEIGHT_OFFERED : Postings.WEIGHT_TRADABLE;
         long spentLimit = budget.getSpentRowCount() + MAX_ROWS_PER_STEP;
-        int skippedCount = 0;
+        skippedRowCount = 0;
         int row = firstRow;
         long bestRank = postings.findBestRank(book, weight);
+        long bestTradableRank = postings.findBestRank(book, Postings.WEIGHT_TRADABLE);
         while (orders.reachesRank(row, bestRank)) {
-            if (skippedCount == WorkBudget.MAX_ROWS_PER_LOOP || budget.getSpentRowCount() >= spentLimit) {
+            long spentBefore = budget.getSpentRowCount();
+            if (skippedRowCount >= MAX_SKIPPED_ROWS_PER_STEP || spentBefore >= spentLimit) {
                 return row;
             }
-            budget.spendRows(WorkBudget.ROWS_PER_STEP);
+            // An order that is already gathering can only use a local share.
+            boolean needsAttempt = !orders.hasTimer(row) || orders.reachesRank(row, bestTradableRank);
+            budget.spendRows(needsAttempt ? ROWS_PER_ATTEMPT : 1);
             int nextRow = orders.findNextInBook(row);
-            if (executor.reviewOrder(row, quantityAhead)) {
+            if (needsAttempt && executor.reviewOrder(row, quantityAhead)) {
                 bestRank = postings.findBestRank(book, weight);
+                bestTradableRank = postings.findBestRank(book, Postings.WEIGHT_TRADABLE);
             } else {
-                skippedCount++;
+                skippedRowCount += budget.getSpentRowCount() - spentBefore;
             }
             if (orders.isLive(row) && orders.hasTimer(row) && !orders.isSuspended(row)) {
                 quantityAhead = Math.min(quantityAhead + orders.getRemaining(row), MAX_QUANTITY_AHEAD);

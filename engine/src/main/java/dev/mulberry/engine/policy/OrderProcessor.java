@@ -16,6 +16,15 @@ import dev.mulberry.engine.matching.WaitingOrders;
 
 /** Takes each order from its first match to its end, and schedules the steps of waiting orders, grants and parking. */
 public final class OrderProcessor {
+    /** The kinds of steps, in the order in which they take what the commands of an entry have left of its budget. */
+    public enum StepKind {
+        REVIEW,
+        GRANT,
+        TIMER,
+        PARKING,
+        UNFINISHED_REVIEW
+    }
+
     /** A review reads a whole idle book, and thousands fall due together after a burst of postings. */
     private static final int STEPS_PER_PARKING_REVIEW = 8;
 
@@ -44,8 +53,8 @@ public final class OrderProcessor {
         Matcher matcher = new Matcher(state, log, search, this::onLocalFill);
         QuotaRequester quotaRequester = new QuotaRequester(state, log, orders, policies, mover, search);
         quotaGranter = new QuotaGranter(state, orders, policies, quotaRequester, mover, search);
-        reserveAllocator =
-                new ReserveAllocator(state, orders, policies.getForecast(), policies.getBlockDetector(), mover);
+        reserveAllocator = new ReserveAllocator(
+                state, orders, policies.getForecast(), policies.getBlockDetector(), quotaRequester, mover);
         PriceProtection protection = new PriceProtection(state, policies, mover, search, matcher);
         executor = new OrderExecutor(state, log, orders, matcher, quotaRequester, mover, search, protection);
         reviewer = new BookReviewer(state, orders, executor);
@@ -108,30 +117,42 @@ public final class OrderProcessor {
                 : Math.min(orders.getNextTimerNanos(), quotaGranter.getNextGrantNanos());
     }
 
-    /** Returns the shard time from which {@link #runBackgroundStep} has work. */
+    /** Returns the shard time from which a step that only follows the commands of an entry is due. */
     public long getNextBackgroundNanos() {
-        return reviewer.hasUnfinishedReview() ? 0 : reserveAllocator.getNextReviewNanos();
+        return Math.min(getDueNanos(StepKind.PARKING), getDueNanos(StepKind.UNFINISHED_REVIEW));
     }
 
-    /** Does one bounded piece of the work that follows the commands of an entry, and returns how many steps it counts as. */
-    public int runBackgroundStep() {
-        if (reserveAllocator.getNextReviewNanos() > state.clock().getShardTimeNanos()) {
-            reviewer.continueNextReview();
-            return 1;
-        }
-        reserveAllocator.reviewNextBook();
-        return state.controls().getRulesVersion() >= WEIGHTED_STEPS_RULES_VERSION ? STEPS_PER_PARKING_REVIEW : 1;
+    public long getDueNanos(StepKind kind) {
+        return switch (kind) {
+            case REVIEW -> state.books().hasReplenishedBook() ? 0 : Long.MAX_VALUE;
+            case GRANT -> quotaGranter.getNextGrantNanos();
+            case TIMER -> orders.getNextTimerNanos();
+            case PARKING -> reserveAllocator.getNextReviewNanos();
+            case UNFINISHED_REVIEW -> reviewer.hasUnfinishedReview() ? 0 : Long.MAX_VALUE;
+        };
     }
 
-    /** Does one bounded piece of the work that is due. */
+    /** Runs the most urgent step that is due. */
     public void runStep() {
         if (state.books().hasReplenishedBook()) {
-            reviewBook(state.books().takeReplenishedBook());
-        } else if (orders.getNextTimerNanos() <= state.clock().getShardTimeNanos()) {
-            fireTimer(orders.findNextTimer());
+            runStep(StepKind.REVIEW);
         } else {
-            quotaGranter.executeNextGrant();
+            runStep(orders.getNextTimerNanos() <= state.clock().getShardTimeNanos() ? StepKind.TIMER : StepKind.GRANT);
         }
+    }
+
+    /** Does one bounded piece of due work of {@code kind}, and returns how many steps it counts as. */
+    public int runStep(StepKind kind) {
+        switch (kind) {
+            case REVIEW -> reviewBook(state.books().takeReplenishedBook());
+            case GRANT -> quotaGranter.executeNextGrant();
+            case TIMER -> fireTimer(orders.findNextTimer());
+            case PARKING -> reserveAllocator.reviewNextBook();
+            case UNFINISHED_REVIEW -> reviewer.continueNextReview();
+        }
+        return kind == StepKind.PARKING && state.controls().getRulesVersion() >= WEIGHTED_STEPS_RULES_VERSION
+                ? STEPS_PER_PARKING_REVIEW
+                : 1;
     }
 
     private void fireTimer(int row) {

@@ -134,6 +134,11 @@ final class QuotaRequester {
         }
     }
 
+    /** Returns the shard time by which the book's last prefetch should have arrived, or 0. */
+    long getPrefetchEndNanos(int book) {
+        return nextPrefetchNanos.get(book, 0);
+    }
+
     /** Takes an equal part of what each asked site would have left, so that the next orders need no request. */
     private void enlargePlan() {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

@@ -41,6 +41,7 @@ final class ReserveAllocator {
     private final WaitingOrders orders;
     private final DemandForecast forecast;
     private final BlockDetector blockDetector;
+    private final QuotaRequester requester;
     private final QuotaMover mover;
     private final int localSite;
 
@@ -58,7 +59,9 @@ final class ReserveAllocator {
             WaitingOrders orders,
             DemandForecast forecast,
             BlockDetector blockDetector,
+            QuotaRequester requester,
             QuotaMover mover) {
+        this.requester = requester;
         this.blockDetector = blockDetector;
         blockScan = new RowScan(
                 state.store(), "reserveAllocator.blockScan", state.books().getRows());
@@ -135,7 +138,10 @@ final class ReserveAllocator {
         if (tradable - idleShare <= minSurplus || !mover.isReserveUsable()) {
             return;
         }
-        if (tradable - demand <= minSurplus || orders.hasOrderWithTimer(book) || parkSurplus(book, demand, idleShare)) {
+        if (tradable - demand <= minSurplus
+                || orders.hasOrderWithTimer(book)
+                || hasRecentPrefetch(book)
+                || parkSurplus(book, demand, idleShare)) {
             scheduleReview(book);
         }
     }
@@ -153,6 +159,11 @@ final class ReserveAllocator {
         }
         mover.flush();
         return true;
+    }
+
+    private boolean hasRecentPrefetch(int book) {
+        return requester.getPrefetchEndNanos(book)
+                > Math.max(0, state.clock().getShardTimeNanos() - getIntervalNanos());
     }
 
     /** Parks from the worst price up to the best {@code demand}, and returns whether it parked anything. */
