@@ -38,6 +38,9 @@ The second is the discount that queueing already used. We rejected it, because o
 would hide that site's prices from everyone else. The third fed back on itself: once orders queued, nothing filled at once, so the
 discount vanished and more orders queued.
 
+At first a posting with any minimum was never discounted. On a variant of `scarce` with levels 25 basis points apart, small minimums on a tenth of the
+postings, and more FOK and DAY orders (8 s), that left 72% of fills local. Discounting those whose minimum is within the mean order gives 93%; without protection it is 98%.
+
 An order that waits also asks for a third of what the source would have left at that price. That raised local fills on `open` at
 2 basis points from 98.14% to 98.23%.
 

@@ -26,6 +26,13 @@ entry fall due together.
 A review passes over 256 orders and then leaves a cursor for background steps. A change to the book restarts the first step at once, but
 not the cursor, which a busy book would otherwise keep from ever reaching the end.
 
+## What failed
+
+At first one minimum served all steps of waiting orders, and each scan step was followed by the steps that it caused. In a hot book with
+minimums every fill causes a review, so reviews took both: under the audit's load a mass cancel's sweep advanced by one row per entry, and took
+up to 11 s. Now scans run first and alone, each kind of step has its own minimum, and a review that mostly passes over orders starts from the best one
+only once per entry.
+
 ## What is still proportional to another account's size
 
 - A resting order waits for the review to pass the orders ahead of it in its own book, a few hundred per entry. A queued order also matches at its own timer.

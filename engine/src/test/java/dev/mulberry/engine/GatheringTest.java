@@ -58,6 +58,20 @@ class GatheringTest extends ThreeSiteFixture {
     }
 
     @Test
+    void restingOrderAsksAgainWithinFiveSecondsOfAnInflatedRoundTrip() {
+        offerAtHomeOnly(b, 30);
+        a.commit(a.commands.writeSiteContact(b.site, true, 30_000 * ShardClock.NANOS_PER_MILLI, 0));
+        a.buy(2, TimeInForce.DAY, 60);
+        venue.advancePastTimeouts();
+        a.commit(a.commands.writeSiteContact(b.site, true, 70 * ShardClock.NANOS_PER_MILLI, 0));
+
+        b.offer(3, 30);
+        venue.advance(5000);
+
+        assertThat(a.sumFills(2)).isEqualTo(60);
+    }
+
+    @Test
     void newPostingGivesAnUnreachableSiteNothing() {
         venue.setIsolated(2, true);
         a.offer(1, 100);

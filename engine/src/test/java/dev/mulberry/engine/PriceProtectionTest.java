@@ -178,6 +178,26 @@ class PriceProtectionTest extends ThreeSiteFixture {
         assertThat(sumFillsByPrice()).isEqualTo(Map.of(BEST, 900L));
     }
 
+    @Test
+    void withdrawnPostingDoesNotHideAPeersPostingAtItsPrice() {
+        int otherDealer = 9;
+        for (int requestId = 1000; requestId < 3000; requestId++) {
+            a.commit(a.commands.writePost(otherDealer, requestId, INSTRUMENT, Side.SELL, BEST, 3, 0, 0));
+        }
+        venue.advancePastTimeouts();
+        b.setReachable(a.site, false);
+        b.offer(1, BEST, 200, 0);
+        b.setReachable(a.site, true);
+        a.offer(2, WORSE, 9000, 0);
+        venue.advancePastTimeouts();
+
+        a.commit(a.commands.writeMassCancel(otherDealer, 3000, INSTRUMENT));
+        buy(TimeInForce.IOC, 200);
+        venue.advancePastTimeouts();
+
+        assertThat(sumFillsByPrice()).isEqualTo(Map.of(BEST, 200L));
+    }
+
     private void offerTwoPrices(long worsePrice) {
         a.offer(1, BEST, 900, 0);
         venue.advancePastTimeouts();

@@ -46,11 +46,13 @@ final class PriceProtection {
         long remaining = order.getRemaining();
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
         for (int visitedCount = 0; posting != NO_ROW && search.tryVisitRow(visitedCount); visitedCount++) {
-            boolean withdrawn = matcher.stopIfWithdrawn(posting);
-            long spendable = withdrawn || escrow.hasPredecessorBalances(posting)
-                    ? 0
-                    : Math.min(remaining, escrow.getSpendableShare(posting));
-            if (spendable < remaining && !withdrawn) {
+            if (matcher.stopIfWithdrawn(posting)) {
+                posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
+                continue;
+            }
+            long spendable =
+                    escrow.hasPredecessorBalances(posting) ? 0 : Math.min(remaining, escrow.getSpendableShare(posting));
+            if (spendable < remaining) {
                 if (order.computeProtectedRank(postings.getRank(posting)) == order.getLimitRank()) {
                     return NO_ROW;
                 }
@@ -97,7 +99,7 @@ final class PriceProtection {
             return 0;
         }
         long holding = trees.sumThrough(book, peer, postings.getRank(posting));
-        if (postings.getMinQuantity(posting) == 0
+        if (postings.getMinQuantity(posting) <= policies.getForecast().getMeanOrderQuantity(book)
                 && holding <= policies.getCurrent().estimateSales(book, peer, Discount.FILLS)) {
             return 0;
         }

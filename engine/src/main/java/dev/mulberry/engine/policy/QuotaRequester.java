@@ -30,6 +30,11 @@ final class QuotaRequester {
 
     private static final int MAX_RETRY_DOUBLINGS = 6;
 
+    /** A round trip that was measured during a catch-up can be seconds, and must not be multiplied into minutes. */
+    private static final long MAX_RETRY_NANOS = 5000 * ShardClock.NANOS_PER_MILLI;
+
+    private static final int RETRY_CAP_RULES_VERSION = 4;
+
     private final ShardState state;
     private final Postings postings;
     private final SumTrees trees;
@@ -114,8 +119,10 @@ final class QuotaRequester {
     long sendRequest(int row, Order order) {
         executePlan(order, order.getRequiredQuantity(), orders.getTimestamp(row));
         int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
+        long intervalNanos = (state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS) << doublingCount;
+        boolean isCapped = state.controls().getRulesVersion() >= RETRY_CAP_RULES_VERSION;
         return state.clock().getShardTimeNanos()
-                + ((state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS) << doublingCount);
+                + (isCapped ? Math.min(intervalNanos, MAX_RETRY_NANOS) : intervalNanos);
     }
 
     /** Fetches quota for the successors of an order that was refused, at most once per book and round trip. */
