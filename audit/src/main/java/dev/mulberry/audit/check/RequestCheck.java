@@ -70,10 +70,24 @@ final class RequestCheck {
             }
         }
         cancels.forEach(this::checkCancel);
+        shard.sessions().forEach(this::checkMassCancelsAccepted);
     }
 
     static long getMinQuantity(Order order) {
         return order.timeInForce() == TimeInForce.FOK ? order.quantity() : order.minQuantity();
+    }
+
+    private void checkMassCancelsAccepted(ShardRecord.SessionLog session) {
+        Set<Long> acceptedIds = session.observations().stream()
+                .filter(Observation.MassCancelAccepted.class::isInstance)
+                .map(observation -> ((Observation.MassCancelAccepted) observation).requestId())
+                .collect(Collectors.toSet());
+        for (Observation observation : session.observations()) {
+            if (observation instanceof Sent sent && sent.request() instanceof MassCancel massCancel) {
+                findings.verifyRule(
+                        Rule.MASS_CANCEL_IS_ACKNOWLEDGED, acceptedIds.contains(massCancel.requestId()), sent::toString);
+            }
+        }
     }
 
     /** Returns the requests at a lost site whose answers only sessions at other sites would have recorded. */

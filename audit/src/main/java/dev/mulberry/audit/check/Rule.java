@@ -71,6 +71,8 @@ public enum Rule {
     CANCEL_STOPS_LOCAL_FILLS(4),
     /** A final cancel follows all fills of the posting, and states their sum. */
     FINAL_CANCEL_IS_EXACT(4),
+    /** Every mass cancel is in the end reported as accepted. */
+    MASS_CANCEL_IS_ACKNOWLEDGED(4),
     /** A site that has applied a mass cancel fills no posting or order that precedes it. */
     MASS_CANCEL_IS_COMPLETE(4),
     /** Neither a mass cancel nor its repeat ends what a site accepted after it learnt of that mass cancel. */

@@ -32,6 +32,9 @@ public sealed interface Observation {
         }
     }
 
+    /** Every shard concerned has committed the mass cancel {@code requestId}. */
+    record MassCancelAccepted(long wallNanos, long requestId) implements Observation {}
+
     /** The session ended a request without a report. */
     record Rejected(long wallNanos, long requestId, Reason reason) implements Observation {}
 

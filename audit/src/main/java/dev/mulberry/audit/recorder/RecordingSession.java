@@ -172,9 +172,18 @@ final class RecordingSession implements SessionListener {
     }
 
     @Override
+    public void onMassCancelAccepted(Request massCancel) {
+        addObservation(
+                getInstrument(massCancel).shard(),
+                new Observation.MassCancelAccepted(Observation.readWallNanos(), massCancel.requestId()));
+    }
+
+    @Override
     public void onRejected(Request request, Reason reason, String detail) {
         if (restarting) {
             requestsToResend.add(request);
+        } else if (request.isCancel()) {
+            LOG.warn("{} was rejected at site {}, with connected={}: {}", request, site, connected, detail);
         }
         if (!restarting || !request.isCancel()) {
             addObservation(

@@ -25,6 +25,7 @@ import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
@@ -375,6 +376,8 @@ class FindingsTest {
             case FINAL_CANCEL_IS_EXACT ->
                 () -> builder.answerCancel(
                         SITE_A, builder.sendCancel(SITE_A, soldOutPosting), ReportType.CANCELLED, 99);
+            case MASS_CANCEL_IS_ACKNOWLEDGED ->
+                () -> builder.sendRequest(builder.dealer, SITE_A, new MassCancel(builder.nowNanos, RecordBuilder.BOND));
             case MASS_CANCEL_IS_COMPLETE ->
                 () -> {
                     Post post = builder.addPosting(SITE_A, 5);
