@@ -10,7 +10,7 @@ real node replicates meanwhile, so a restart is not a longer loss of redundancy;
 
 The first stopping rule, one second with under 150 ms of compilation, sometimes fired after 10 s, and the open then
 spent 3.8 cores on compiling instead of 1.4. A likely reason is that the JVM counts a compilation only when it ends.
-The rule is now two quiet seconds in a row.
+The rule became two quiet seconds in a row, and later [a count of reports](restart-time.md).
 
 ## Compiling without uncommon traps: reverted
 
