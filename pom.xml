@@ -177,6 +177,11 @@
         <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
         <version>1.10.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

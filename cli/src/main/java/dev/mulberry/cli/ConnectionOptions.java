@@ -3,7 +3,7 @@ package dev.mulberry.cli;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.session.SessionOptions;
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;

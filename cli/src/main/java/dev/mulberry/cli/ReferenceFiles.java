@@ -8,7 +8,7 @@ import dev.mulberry.csv.CsvFile;
 import dev.mulberry.csv.CsvRow;
 import dev.mulberry.csv.SpreadsheetArtifacts;
 import dev.mulberry.engine.settings.EngineSettings;
-import dev.mulberry.node.control.Account;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;

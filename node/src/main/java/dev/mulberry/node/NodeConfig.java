@@ -1,6 +1,6 @@
 package dev.mulberry.node;
 
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 

@@ -1,6 +1,6 @@
 package dev.mulberry.server;
 
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.protocol.SiteAddresses;

@@ -4,9 +4,9 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
-import dev.mulberry.node.control.Account;
-import dev.mulberry.node.control.ReferenceData;
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;

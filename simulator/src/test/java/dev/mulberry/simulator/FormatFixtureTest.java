@@ -12,7 +12,7 @@ import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.HistoryView;

@@ -11,6 +11,8 @@ import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;

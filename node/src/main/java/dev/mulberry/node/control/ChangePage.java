@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;

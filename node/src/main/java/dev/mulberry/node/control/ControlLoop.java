@@ -8,6 +8,7 @@ import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
 import dev.mulberry.node.control.codec.CommandCallDecoder;
 import dev.mulberry.node.control.codec.CommandResultDecoder;
 import dev.mulberry.node.control.codec.FetchChangesDecoder;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatusTable;

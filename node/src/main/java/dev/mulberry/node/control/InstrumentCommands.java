@@ -5,6 +5,7 @@ import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;

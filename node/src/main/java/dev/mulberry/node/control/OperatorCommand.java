@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.node.reference.ReferenceData;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,8 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.codec.ReferenceDataChangedEncoder;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;

@@ -5,6 +5,7 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;

@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
+import dev.mulberry.node.reference.SiteState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
 import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.runtime.NodeContext;

@@ -5,6 +5,8 @@ import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;

@@ -1,6 +1,6 @@
 package dev.mulberry.node.gateway;
 
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;

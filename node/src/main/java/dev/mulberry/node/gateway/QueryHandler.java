@@ -2,9 +2,9 @@ package dev.mulberry.node.gateway;
 
 import static dev.mulberry.node.gateway.Rejection.selectFirst;
 
-import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;

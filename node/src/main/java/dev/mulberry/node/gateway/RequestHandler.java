@@ -3,8 +3,8 @@ package dev.mulberry.node.gateway;
 import static dev.mulberry.node.gateway.Rejection.selectFirst;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.node.control.Account;
 import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.CancelDecoder;
 import dev.mulberry.protocol.Frame;

@@ -4,8 +4,8 @@ import static dev.mulberry.node.gateway.Rejection.checkRange;
 import static dev.mulberry.node.gateway.Rejection.selectFirst;
 
 import dev.mulberry.engine.settings.EngineSettings;
-import dev.mulberry.node.control.Account;
 import dev.mulberry.node.feed.Cursor;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.OrderDecoder;

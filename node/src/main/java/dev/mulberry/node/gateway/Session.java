@@ -1,8 +1,8 @@
 package dev.mulberry.node.gateway;
 
-import dev.mulberry.node.control.Account;
-import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.RateLimiter;
 import dev.mulberry.protocol.AccountRole;

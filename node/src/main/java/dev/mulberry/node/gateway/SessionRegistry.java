@@ -1,10 +1,10 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.engine.state.WorkBudget;
-import dev.mulberry.node.control.Account;
-import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.protocol.AccountRole;

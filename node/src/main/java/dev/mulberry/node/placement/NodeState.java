@@ -1,7 +1,7 @@
 package dev.mulberry.node.placement;
 
 import dev.mulberry.node.control.ChangeSet;
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.Locale;
 

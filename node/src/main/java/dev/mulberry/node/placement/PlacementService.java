@@ -3,7 +3,7 @@ package dev.mulberry.node.placement;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.OperatorCommand.Scope;
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.runtime.LoopContext;

@@ -1,8 +1,8 @@
 package dev.mulberry.node.placement;
 
-import dev.mulberry.node.control.ReferenceData;
 import dev.mulberry.node.placement.NodeReport.LedGroup;
 import dev.mulberry.node.placement.NodeView.Liveness;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.Configuration;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package dev.mulberry.node.runtime;
 
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.engine.EntryWriter;
-import dev.mulberry.node.control.ReferenceData;
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SecretHash;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

@@ -2,7 +2,7 @@ package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.node.control.SiteState;
+import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import org.slf4j.Logger;

@@ -6,9 +6,9 @@ import static dev.mulberry.protocol.ReportType.POSTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.protocol.AmendEncoder;
 import dev.mulberry.protocol.BooleanType;

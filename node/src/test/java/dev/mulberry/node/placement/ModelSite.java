@@ -2,9 +2,9 @@ package dev.mulberry.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.node.control.ReferenceData;
-import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.placement.NodeReport.LedGroup;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.node.control.SiteState;
+import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import dev.mulberry.storage.history.HistoryEvent;
 import java.time.Duration;

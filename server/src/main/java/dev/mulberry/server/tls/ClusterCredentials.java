@@ -1,6 +1,6 @@
 package dev.mulberry.server.tls;
 
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.protocol.Secrets;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;

@@ -3,7 +3,7 @@ package dev.mulberry.server.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mulberry.node.control.SecretHash;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.server.TestClusters;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.tls.CertificateAuthority;

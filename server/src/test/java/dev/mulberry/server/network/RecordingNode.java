@@ -2,14 +2,14 @@ package dev.mulberry.server.network;
 
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.TimeSource;
-import dev.mulberry.node.control.ReferenceData;
-import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.ClientConnection;
 import dev.mulberry.node.gateway.ClientConnectionListener;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityFile;
 import dev.mulberry.node.identity.SiteIdentityGuard;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeSettings;

@@ -5,7 +5,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.node.control.Account;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
 import java.util.ArrayList;
 import java.util.Comparator;

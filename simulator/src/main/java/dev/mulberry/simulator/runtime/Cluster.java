@@ -1,8 +1,8 @@
 package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.node.NodeConfig;
-import dev.mulberry.node.control.SecretHash;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;

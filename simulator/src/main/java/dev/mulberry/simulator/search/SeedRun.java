@@ -1,6 +1,6 @@
 package dev.mulberry.simulator.search;
 
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;

@@ -3,7 +3,7 @@ package dev.mulberry.simulator.workload;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
-import dev.mulberry.node.control.ReferenceData;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.SessionDriver;

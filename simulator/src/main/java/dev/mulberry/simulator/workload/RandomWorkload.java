@@ -7,7 +7,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
-import dev.mulberry.node.control.Account;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;

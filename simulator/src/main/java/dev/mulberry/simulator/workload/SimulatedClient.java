@@ -12,7 +12,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
-import dev.mulberry.node.control.Account;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.HistoryView;

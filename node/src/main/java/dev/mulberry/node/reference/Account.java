@@ -1,4 +1,4 @@
-package dev.mulberry.node.control;
+package dev.mulberry.node.reference;
 
 import dev.mulberry.protocol.AccountRole;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package dev.mulberry.node.control;
+package dev.mulberry.node.reference;
 
 import java.util.ArrayList;
 import java.util.Collections;

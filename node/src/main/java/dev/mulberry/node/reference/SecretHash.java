@@ -1,4 +1,4 @@
-package dev.mulberry.node.control;
+package dev.mulberry.node.reference;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
