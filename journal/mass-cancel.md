@@ -48,6 +48,8 @@ sends id 1 would be accepted and ignored. An id therefore counts as a repeat for
 
 Two sites can each log a copy. I first recorded only which sites had logged one. In 2 of 200 simulator seeds a third site learnt from one
 copy and accepted a posting, which the site of the other copy then cancelled. A scope now keeps the index of every copy.
+I also assumed that a site's latest mass cancel covers all that its earlier ones do. One seed in about 12,000 showed otherwise: the latest was the
+repeat of an old one, and a posting that an earlier one covered filled. Each of the eight now keeps its own limit and copies.
 
 ## Evicted ids
 

@@ -257,6 +257,28 @@ class WithdrawalTest extends ThreeSiteFixture {
     }
 
     @Test
+    void repeatOfAnOldMassCancelDoesNotHideANewerOne() {
+        sendMassCancel(b);
+        b.offer(1, 90);
+        a.commit(a.commands.writeMassCancel(DEALER, HUGE_ID, ALL_INSTRUMENTS));
+        sendMassCancel(a);
+        a.importFrom(b);
+
+        assertThat(a.buyLocally(2, 1)).isZero();
+    }
+
+    @Test
+    void postingIsCoveredAfterManyMassCancelsOfItsScope() {
+        b.offer(1, 90);
+        for (int index = 0; index < 20; index++) {
+            a.commit(a.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + index, ALL_INSTRUMENTS));
+        }
+        a.importFrom(b);
+
+        assertThat(a.buyLocally(2, 1)).isZero();
+    }
+
+    @Test
     void withdrawnRequestNeverRuns() {
         a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ false));
         a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 2, /* atAllSites= */ true));

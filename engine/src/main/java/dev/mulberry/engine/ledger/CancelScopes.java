@@ -25,6 +25,7 @@ public final class CancelScopes extends RequestRows {
     private static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
     private static final int RECENT_ID_COUNT = 8;
+    private static final int NOT_RECENT = -1;
 
     private static final RowLayout LAYOUT = createLayout();
 
@@ -41,21 +42,24 @@ public final class CancelScopes extends RequestRows {
     /** Likewise, counting only the mass cancels that this site accepted. */
     private static final int LOCAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** By origin: its latest mass cancel, which covers all that its earlier ones do. */
-    private static final int EVENT_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT);
+    /** By origin: the last mass cancel that has left the recent ones. It covers all that the origin's earlier ones do. */
+    private static final int OLD_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    private static final int EVENT_IDS = LAYOUT.addLongs(MAX_SITE_COUNT);
-    private static final int EVENT_LIMITS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    private static final int OLD_IDS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    private static final int OLD_LIMITS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** By origin, then by site: the index of the copy that the site logged when the client repeated that mass cancel there, or 0. */
-    private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * MAX_SITE_COUNT);
+    /** By recent mass cancel: the highest timestamp that it covers. */
+    private static final int RECENT_LIMITS = LAYOUT.addLongs(RECENT_ID_COUNT);
+
+    /** By site, then by recent mass cancel: the index of the site's copy, or 0. A client that moves leaves several copies. */
+    private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * RECENT_ID_COUNT);
 
     private final ShardClock clock;
     private final OriginLogs logs;
     private final Membership membership;
     private final int localSite;
 
-    /** The highest of all {@link #EVENT_LIMITS}. */
+    /** The highest of all {@link #RECENT_LIMITS}. */
     private final Scalar highestLimit;
 
     CancelScopes(StateStore store, ShardClock clock, OriginLogs logs, Membership membership, int localSite) {
@@ -73,29 +77,26 @@ public final class CancelScopes extends RequestRows {
 
     /** Returns the shard time since this site applied the mass cancel {@code requestId}, or {@link #UNKNOWN_AGE}. */
     public long findAgeNanos(int scope, long requestId) {
-        for (int index = 0; scope != NO_ROW && index < RECENT_ID_COUNT; index++) {
-            if (table.get(scope, RECENT_IDS + index) == requestId) {
-                return clock.getShardTimeNanos() - table.get(scope, RECENT_NANOS + index);
-            }
-        }
-        return UNKNOWN_AGE;
+        int recent = findRecent(scope, requestId);
+        return recent == NOT_RECENT ? UNKNOWN_AGE : clock.getShardTimeNanos() - table.get(scope, RECENT_NANOS + recent);
+    }
+
+    /** Returns whether this site knows the mass cancel {@code requestId}, and the log of {@code site} does not acknowledge it. */
+    public boolean isNewAtSite(int scope, long requestId, int site) {
+        int recent = findRecent(scope, requestId);
+        return recent != NOT_RECENT && !hasImportedCopy(scope, site, recent);
     }
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId) {
-        for (int index = RECENT_ID_COUNT - 1; index > 0; index--) {
-            table.set(scope, RECENT_IDS + index, table.get(scope, RECENT_IDS + index - 1));
-            table.set(scope, RECENT_NANOS + index, table.get(scope, RECENT_NANOS + index - 1));
-        }
-        table.set(scope, RECENT_IDS, requestId);
-        table.set(scope, RECENT_NANOS, clock.getShardTimeNanos());
+        retireOldestRecent(scope);
         long limit = logs.getLastTimestamp(origin) + MAX_CLOCK_DIFFERENCE_NANOS;
-        table.set(scope, EVENT_INDEXES + origin, logs.getLastIndex(origin));
-        table.set(scope, EVENT_IDS + origin, requestId);
-        table.set(scope, EVENT_LIMITS + origin, limit);
+        prependRecent(scope, RECENT_IDS, requestId);
+        prependRecent(scope, RECENT_NANOS, clock.getShardTimeNanos());
+        prependRecent(scope, RECENT_LIMITS, limit);
         highestLimit.set(Math.max(highestLimit.get(), limit));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            table.set(scope, getCopyColumn(origin, site), 0);
+            prependRecent(scope, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
             raiseCutoff(scope, site, Math.min(limit, logs.getLastTimestamp(site)), origin, requestId);
         }
     }
@@ -103,10 +104,9 @@ public final class CancelScopes extends RequestRows {
     /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
     public void addCopy(int scope, int origin, long requestId) {
         raiseCutoff(scope, origin, logs.getLastTimestamp(origin), origin, requestId);
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (table.get(scope, EVENT_IDS + site) == requestId) {
-                table.set(scope, getCopyColumn(/* origin= */ site, /* copySite= */ origin), logs.getLastIndex(origin));
-            }
+        int recent = findRecent(scope, requestId);
+        if (recent != NOT_RECENT) {
+            table.set(scope, getCopyColumns(origin) + recent, logs.getLastIndex(origin));
         }
     }
 
@@ -127,20 +127,18 @@ public final class CancelScopes extends RequestRows {
         long timestamp = logs.getLastTimestamp(site);
         boolean covered = false;
         for (int origin = 0; scope != NO_ROW && origin < MAX_SITE_COUNT; origin++) {
-            if (timestamp <= table.get(scope, EVENT_LIMITS + origin)
-                    && !hasImported(scope, site, origin)
-                    && !hasImportedCopy(scope, site, origin)) {
-                raiseCutoff(scope, site, timestamp, origin, table.get(scope, EVENT_IDS + origin));
+            if (timestamp <= table.get(scope, OLD_LIMITS + origin) && !hasImportedOld(scope, site, origin)) {
+                raiseCutoff(scope, site, timestamp, origin, table.get(scope, OLD_IDS + origin));
+                covered = true;
+            }
+        }
+        for (int recent = RECENT_ID_COUNT - 1; scope != NO_ROW && recent >= 0; recent--) {
+            if (timestamp <= table.get(scope, RECENT_LIMITS + recent) && !hasImportedCopy(scope, site, recent)) {
+                raiseCutoff(scope, site, timestamp, findOrigin(scope, recent), table.get(scope, RECENT_IDS + recent));
                 covered = true;
             }
         }
         return covered;
-    }
-
-    /** Returns whether the log of {@code site} acknowledges every mass cancel of {@code scope} that this site knows. */
-    public boolean hasImportedAll(int scope, int site) {
-        return hasImported(scope, site, Sites.getFirstPeer(site))
-                && hasImported(scope, site, Sites.getSecondPeer(site));
     }
 
     public long getCutoffId(int scope, int site) {
@@ -167,22 +165,71 @@ public final class CancelScopes extends RequestRows {
         return false;
     }
 
-    private boolean hasImported(int scope, int site, int origin) {
-        return logs.getImportedIndex(site, origin) >= table.get(scope, EVENT_INDEXES + origin);
+    private boolean hasImportedAll(int scope, int site) {
+        for (int recent = 0; recent < RECENT_ID_COUNT; recent++) {
+            if (table.get(scope, RECENT_IDS + recent) != 0 && !hasImportedCopy(scope, site, recent)) {
+                return false;
+            }
+        }
+        return hasImportedOld(scope, site, Sites.getFirstPeer(site))
+                && hasImportedOld(scope, site, Sites.getSecondPeer(site));
     }
 
-    private boolean hasImportedCopy(int scope, int site, int origin) {
-        for (int copySite = 0; copySite < MAX_SITE_COUNT; copySite++) {
-            long copyIndex = table.get(scope, getCopyColumn(origin, copySite));
-            if (copyIndex > 0 && logs.getImportedIndex(site, copySite) >= copyIndex) {
+    private boolean hasImportedOld(int scope, int site, int origin) {
+        return logs.getImportedIndex(site, origin) >= table.get(scope, OLD_INDEXES + origin);
+    }
+
+    private boolean hasImportedCopy(int scope, int site, int recent) {
+        for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
+            long copyIndex = table.get(scope, getCopyColumns(origin) + recent);
+            if (copyIndex > 0 && logs.getImportedIndex(site, origin) >= copyIndex) {
                 return true;
             }
         }
         return false;
     }
 
-    private static int getCopyColumn(int origin, int copySite) {
-        return COPY_INDEXES + origin * MAX_SITE_COUNT + copySite;
+    private int findRecent(int scope, long requestId) {
+        for (int recent = 0; scope != NO_ROW && recent < RECENT_ID_COUNT; recent++) {
+            if (table.get(scope, RECENT_IDS + recent) == requestId) {
+                return recent;
+            }
+        }
+        return NOT_RECENT;
+    }
+
+    /** Returns a site that logged a copy: this one, if it did. */
+    private int findOrigin(int scope, int recent) {
+        int origin = localSite;
+        while (table.get(scope, getCopyColumns(origin) + recent) == 0) {
+            origin = (origin + 1) % MAX_SITE_COUNT;
+        }
+        return origin;
+    }
+
+    private void retireOldestRecent(int scope) {
+        int oldest = RECENT_ID_COUNT - 1;
+        if (table.get(scope, RECENT_IDS + oldest) != 0) {
+            int origin = findOrigin(scope, oldest);
+            table.set(scope, OLD_IDS + origin, table.get(scope, RECENT_IDS + oldest));
+            raiseCell(scope, OLD_INDEXES + origin, table.get(scope, getCopyColumns(origin) + oldest));
+            raiseCell(scope, OLD_LIMITS + origin, table.get(scope, RECENT_LIMITS + oldest));
+        }
+    }
+
+    private void prependRecent(int scope, int firstColumn, long value) {
+        for (int column = firstColumn + RECENT_ID_COUNT - 1; column > firstColumn; column--) {
+            table.set(scope, column, table.get(scope, column - 1));
+        }
+        table.set(scope, firstColumn, value);
+    }
+
+    private void raiseCell(int scope, int column, long value) {
+        table.set(scope, column, Math.max(table.get(scope, column), value));
+    }
+
+    private static int getCopyColumns(int site) {
+        return COPY_INDEXES + site * RECENT_ID_COUNT;
     }
 
     private void raiseCutoff(int scope, int site, long throughTimestamp, int origin, long requestId) {

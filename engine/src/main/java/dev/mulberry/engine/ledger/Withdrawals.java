@@ -21,7 +21,7 @@ public final class Withdrawals {
     /** In place of an account id, stands for the close. */
     public static final int ALL_ACCOUNTS = Integer.MAX_VALUE;
 
-    private static final int LIVE_ROWS_PER_RETAINED_SCOPE = 256;
+    private static final int LIVE_ROWS_PER_RETAINED_SCOPE = 512;
     private static final int MIN_RETAINED_SCOPES = 64;
     private static final int EVICTION_CANDIDATES_PER_INSERT = 8;
 

@@ -70,8 +70,7 @@ public final class MassCancels {
             onImportedPosting(origin, event);
         } else if (event.getType() == EventType.MASS_CANCELLED) {
             int scope = withdrawals.findOrCreateScope(event.getAccountId(), event.getInstrumentId());
-            if (scopes.findAgeNanos(scope, event.getRequestId()) != CancelScopes.UNKNOWN_AGE
-                    && !scopes.hasImportedAll(scope, origin)) {
+            if (scopes.isNewAtSite(scope, event.getRequestId(), origin)) {
                 scopes.addCopy(scope, origin, event.getRequestId());
             } else {
                 scopes.addMassCancel(scope, origin, event.getRequestId());
