@@ -31,6 +31,9 @@ final class DemoCommand implements Callable<Integer> {
     /** Nine idle nodes and the generator occupy about this much, so only the cores beyond it add load. */
     private static final double RESERVED_CORES = 1.5;
 
+    /** A smaller machine misses the latency target anyway, so it is spared the time. */
+    private static final int MIN_WARM_UP_CORES = 18;
+
     private static final int ORDERS_PER_SECOND_PER_CORE = 1_000;
     private static final int SHARDS_PER_CORE = 12;
     private static final int ACCOUNTS_PER_CORE = 60;
@@ -57,7 +60,7 @@ final class DemoCommand implements Callable<Integer> {
                 LoadOptions.createDefault(workload.formatTitle()),
                 outputDirectory,
                 /* keepRecord= */ false,
-                /* warmUp= */ false,
+                /* warmUp= */ cores >= MIN_WARM_UP_CORES,
                 spec.commandLine().getErr()::println);
         RunReport report = benchmark.runOnNewCluster(cluster, FaultSchedule.EMPTY);
         return CheckCommand.printReport(spec, report, outputDirectory);

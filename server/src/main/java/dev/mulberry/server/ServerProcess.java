@@ -21,6 +21,7 @@ import dev.mulberry.server.node.NodeServer;
 import dev.mulberry.server.node.ServerEnvironment;
 import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.os.HugePages;
+import dev.mulberry.server.os.InterruptCpu;
 import dev.mulberry.server.os.MemoryHolder;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.os.SystemTimeSource;
@@ -186,10 +187,26 @@ public final class ServerProcess {
         NodeServer server = startedServer.join();
         // Only now, so that the warm-up and its compilation can use every CPU.
         Posix.lowerCompilerPriority();
-        server.getLoops().assignCpus(configuration.cpus());
+        server.getLoops().assignCpus(chooseCpus());
         server.getLogWriter().assignCpus(configuration.cpus().logWriterCpus());
         server.getLoops().setBatchInterval(configuration.resources().batchInterval());
         server.getNode().getContext().setWarmingUp(false);
+    }
+
+    /** A node without configured CPUs divides the machine's among its threads, unless it is known to share the machine. */
+    private CpuAssignment chooseCpus() {
+        if (!configuration.cpus().isEmpty()) {
+            return configuration.cpus();
+        }
+        List<Integer> allCpus = CpuAffinity.getCurrentCpus();
+        long hostNodeCount = cluster.nodes().stream()
+                .filter(node ->
+                        node.addresses().host().equals(configuration.addresses().host()))
+                .count();
+        boolean ownsMachine = hostNodeCount == 1 && configuration.resources().coreCount() >= allCpus.size();
+        return CpuAssignment.divideCpus(
+                InterruptCpu.removeInterruptCpu(allCpus),
+                ownsMachine ? configuration.resources().getOrderLoopCount() : 0);
     }
 
     private void checkNode(Node node, boolean warmingUp) {

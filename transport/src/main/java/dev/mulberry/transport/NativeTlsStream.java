@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Queue;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * costs about one cache miss per object that it touches. This class leaves out the channel, its pipeline and the {@code
  * SSLEngine}, and allocates only for bytes that the socket does not take at once. See journal/peer-transport.md.
  *
- * <p>Invariant: the descriptor and the native addresses are used only while {@link #open} is true.
+ * <p>Invariant: the descriptor and the native addresses are used only while {@link #open} is true, except that the descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
  */
-final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
+final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, SendQueue.Owner {
     /** Room for an alert that BoringSSL writes while it reads. It answers a key update with the next write. */
     private static final int ALERT_BUFFER_BYTES = 64;
 
@@ -45,6 +46,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     private final IoEventLoop eventLoop;
     private final Queue<ByteBuf> queuedOutput;
     private @Nullable IoRegistration registration;
+    private @Nullable SendQueue sendQueue;
+    private int unreapedSendCount;
     private long queuedBytes;
     private boolean unreadInput;
     private boolean inputPaused;
@@ -128,6 +131,31 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     }
 
     @Override
+    public void useSendQueue(SendQueue queue) {
+        if (queuedBytes == 0) {
+            sendQueue = queue;
+        }
+    }
+
+    @Override
+    public int sendBytes(long address, int length) throws IOException {
+        return socket.sendAddress(address, 0, length);
+    }
+
+    @Override
+    public void onSendReaped(DirectBuffer buffer, int offset, int unsentLength) {
+        if (open && unsentLength > 0) {
+            queueOutput(buffer, offset, unsentLength);
+        }
+        if (--unreapedSendCount == 0) {
+            sendQueue = null;
+            if (!open) {
+                closeDescriptor();
+            }
+        }
+    }
+
+    @Override
     void encryptAndTransmit(DirectBuffer buffer, int offset, int length) {
         try {
             for (int written = 0; written < length && open; written += RecordBuffers.MAX_PIECE_BYTES) {
@@ -171,15 +199,33 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
     }
 
     private void transmitCiphertext(int length) throws IOException {
-        int sentBytes =
-                queuedBytes == 0 ? socket.sendAddress(buffers.getCiphertext().addressOffset(), 0, length) : 0;
-        if (sentBytes < length) {
-            ByteBuffer remainder = buffers.getCiphertext().byteBuffer().slice(sentBytes, length - sentBytes);
-            queuedBytes += remainder.remaining();
-            queuedOutput.add(channel.alloc().directBuffer(remainder.remaining()).writeBytes(remainder));
-            if (queuedOutput.size() == 1) {
-                updateInterest();
+        UnsafeBuffer ciphertext = buffers.getCiphertext();
+        int offset = 0;
+        // A large write costs little per byte, so it goes through the queue only to stay behind earlier ones.
+        while (offset < length && sendQueue != null && (unreapedSendCount > 0 || length <= SendQueue.SLOT_BYTES)) {
+            sendQueue.reserveSlot();
+            if (sendQueue != null) {
+                int slotLength = Math.min(SendQueue.SLOT_BYTES, length - offset);
+                sendQueue.submitSend(this, unreapedSendCount++ > 0, ciphertext, offset, slotLength);
+                offset += slotLength;
             }
+        }
+        if (offset < length) {
+            sendQueue = null;
+            offset += queuedBytes == 0 ? sendBytes(ciphertext.addressOffset() + offset, length - offset) : 0;
+        }
+        if (offset < length) {
+            queueOutput(ciphertext, offset, length - offset);
+        }
+    }
+
+    private void queueOutput(DirectBuffer buffer, int offset, int length) {
+        queuedBytes += length;
+        queuedOutput.add(channel.alloc()
+                .directBuffer(length)
+                .writeBytes(buffer.byteBuffer().slice(offset, length)));
+        if (queuedOutput.size() == 1) {
+            updateInterest();
         }
     }
 
@@ -203,7 +249,6 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
         Objects.requireNonNull(registration).submit(queuedBytes == 0 ? input : input.with(EpollIoOps.EPOLLOUT));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The descriptor is closed; the channel only tells its listeners.
     private void closeSocket(@Nullable Throwable cause) {
         if (!open) {
             return;
@@ -216,10 +261,17 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle {
         queuedOutput.clear();
         queuedBytes = 0;
         engine.release();
+        if (unreapedSendCount == 0) {
+            closeDescriptor();
+        }
+        eventLoop.execute(() -> receiver.onClosed(cause));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The descriptor is closed; the channel only tells its listeners.
+    private void closeDescriptor() {
         CloseHelper.quietClose(channel.fd()::close);
         if (!channel.eventLoop().isShuttingDown()) {
             channel.close();
         }
-        eventLoop.execute(() -> receiver.onClosed(cause));
     }
 }

@@ -19,6 +19,9 @@ public interface TlsStream {
 
     boolean isOpen();
 
+    /** Lets the next {@link #writeBytes} leave its system call to {@code queue}, which belongs to this event loop. */
+    default void useSendQueue(SendQueue queue) {}
+
     /** Returns the bytes that wait for room in the socket's buffer. */
     long getQueuedBytes();
 

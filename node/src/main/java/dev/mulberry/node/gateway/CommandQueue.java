@@ -196,6 +196,7 @@ final class CommandQueue {
                                 command.requestId,
                                 nowNanos - command.arrivalNanos);
                 admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
+                context.getPacer().recordRoundTrip(nowNanos - command.arrivalNanos);
                 completeCommand(command);
             }
         }

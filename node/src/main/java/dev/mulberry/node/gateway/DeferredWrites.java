@@ -18,9 +18,16 @@ final class DeferredWrites {
 
     private final LongArrayQueue dueTimesNanos = new LongArrayQueue();
     private final long delayNanos;
+    private final long maxExtraDelayNanos;
+    private long extraDelayNanos;
 
-    DeferredWrites(long delayNanos) {
+    DeferredWrites(long delayNanos, long maxExtraDelayNanos) {
         this.delayNanos = delayNanos;
+        this.maxExtraDelayNanos = maxExtraDelayNanos;
+    }
+
+    void setLoadPressure(double loadPressure) {
+        extraDelayNanos = (long) (loadPressure * loadPressure * (double) maxExtraDelayNanos);
     }
 
     /** Returns the time from which the session's output is due. */
@@ -45,6 +52,6 @@ final class DeferredWrites {
     }
 
     long getDeadlineNanos() {
-        return dueTimesNanos.isEmpty() ? Loop.NO_DEADLINE : dueTimesNanos.peekLong();
+        return dueTimesNanos.isEmpty() ? Loop.NO_DEADLINE : dueTimesNanos.peekLong() + extraDelayNanos;
     }
 }

@@ -4,6 +4,7 @@ import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Pacer;
 import dev.mulberry.protocol.FrameWriterPool;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestRejectedEncoder;
@@ -32,6 +33,10 @@ final class GatewayContext {
     private final FairScheduler scheduler = new FairScheduler();
     private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
+    private static final long BATCH_INTERVAL_NANOS = 250_000;
+    private static final int BATCHES_PER_ROUND_TRIP = 8;
+
+    private final Pacer pacer;
     private final NodeContext node;
     private final LoopContext loop;
     private final FillTimer fillTimer;
@@ -41,6 +46,7 @@ final class GatewayContext {
     GatewayContext(NodeContext node, LoopContext loop) {
         fillTimer = new FillTimer(loop);
         this.node = node;
+        this.pacer = new Pacer(BATCH_INTERVAL_NANOS, BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
         this.loop = loop;
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
         for (ClientResource resource : ClientResource.values()) {
@@ -108,6 +114,10 @@ final class GatewayContext {
 
     FrameWriterPool getWriterPool() {
         return writerPool;
+    }
+
+    Pacer getPacer() {
+        return pacer;
     }
 
     CommandPool getCommandPool() {

@@ -59,6 +59,7 @@ public final class GatewayLoop implements ClientAcceptor {
     private final BatchReader reader = new BatchReader();
     private final FeedBatchDecoder feedBatch = new FeedBatchDecoder();
     private final LeaderAnnouncementDecoder announcement = new LeaderAnnouncementDecoder();
+    private final LoopContext loop;
     private final GatewayContext context;
     private final QueryRouter queryRouter;
     private final BookSubscriptions books;
@@ -71,6 +72,7 @@ public final class GatewayLoop implements ClientAcceptor {
     private long channelDeadlineNanos;
 
     public GatewayLoop(NodeContext node, LoopContext loop) {
+        this.loop = loop;
         context = new GatewayContext(node, loop);
         queryRouter = new QueryRouter(context, channels);
         SessionQueries sessionQueries = new SessionQueries(context, channels, queryRouter);
@@ -130,9 +132,15 @@ public final class GatewayLoop implements ClientAcceptor {
         deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryRouter.poll(nowNanos));
         // Commands go first, because each write to a client takes microseconds.
-        pollChannels(nowNanos);
+
+        if (nowNanos >= context.getPacer().getNextBatchNanos()) {
+            pollChannels(nowNanos);
+        }
+        context.getWriteScheduler().setLoadPressure(loop.getLoadPressure());
         sessions.flushSessions(nowNanos);
-        deadlineNanos = Math.min(deadlineNanos, context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos);
+        long sendNanos = context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos;
+        deadlineNanos =
+                Math.min(deadlineNanos, Math.max(sendNanos, context.getPacer().getNextBatchNanos()));
         deadlineNanos = Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
         return context.getScheduler().hasJobs() ? nowNanos : deadlineNanos;
     }

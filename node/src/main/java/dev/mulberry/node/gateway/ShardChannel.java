@@ -275,6 +275,7 @@ final class ShardChannel {
         batchEncoder.subscriptionId(subscriptionId).sequence(sentSequence + 1).term(term);
         if (context.sendMessage(getLeaderAddress(), batch)) {
             sentSequence++;
+            context.getPacer().recordBatch(nowNanos);
             clearBatch();
         }
     }

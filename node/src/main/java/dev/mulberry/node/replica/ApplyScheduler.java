@@ -58,10 +58,13 @@ final class ApplyScheduler {
         (awaited ? awaitedIndexes : dueIndexes).set(replicaIndex);
     }
 
-    void applyAwaitedEntries() {
+    /** Returns whether there were any. */
+    boolean applyAwaitedEntries() {
+        boolean hasEntries = !awaitedIndexes.isEmpty();
         for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
             awaitedBytes += applyAndPoll(index, LARGE_BUDGET_BYTES);
         }
+        return hasEntries;
     }
 
     /** Applies other entries with what is left of this iteration's budget, and returns the time of the next iteration. */

@@ -1,7 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.history.EventBatch;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -12,23 +10,19 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Applies one follower's committed entries on a background thread, so that its loop runs only the engines of leaders.
+ * Applies one follower's committed entries on a background thread, when its loop has no idle time for them.
  *
  * <p>The loop copies a batch of entries and passes ownership of the state machine to the task. The history stays with the
  * loop, which appends the batch's events when it takes the state machine back. Raft counts the entries as applied from the
  * start, so the loop must call {@link #finishBatch} before any use of the state machine.
  */
 final class BackgroundApplier {
-    /** Large enough to pay for a thread's wake-up and for loading the shard's state into its cache. */
-    private static final int MIN_BATCH_BYTES = 32 * 1024;
 
     /** Bounds the time that the loop takes to append a batch's events. */
     private static final int MAX_BATCH_BYTES = 128 * 1024;
 
-    private static final long MAX_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-    /** A longer lag would delay a failover. The loop then applies the entries itself, which slows its leaders down. */
-    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Longer than a round of the {@link ApplyScheduler}, so that a loop that keeps up wakes no thread. */
+    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
     private enum BatchState {
         PENDING,
@@ -43,6 +37,7 @@ final class BackgroundApplier {
     private final IntArrayList eventOrigins = new IntArrayList();
     private final HistoryEvent eventView = new HistoryEvent();
     private final Replica replica;
+    private final ReplicaHost host;
     private final ReplicatedStateMachine stateMachine;
     private final ReplicaHistory history;
     private final BackgroundExecutor executor;
@@ -55,41 +50,41 @@ final class BackgroundApplier {
     private boolean batchOpen;
     private boolean taskPending;
 
-    /** The last time at which no committed entry was waiting for a batch. */
-    private long caughtUpNanos;
+    /** Since when committed entries have been waiting, or 0 if none are. */
+    private long waitingSinceNanos;
 
-    BackgroundApplier(
-            Replica replica, ReplicatedStateMachine stateMachine, ReplicaHistory history, BackgroundExecutor executor) {
+    BackgroundApplier(Replica replica, ReplicatedStateMachine stateMachine, ReplicaHistory history, ReplicaHost host) {
+        this.host = host;
         this.replica = replica;
         this.stateMachine = stateMachine;
         this.history = history;
-        this.executor = executor;
+        this.executor = host.getLoopContext().getApplyExecutor();
     }
 
     boolean hasOpenBatch() {
         return batchOpen;
     }
 
-    boolean isKeepingUp(long nowNanos) {
-        if (!replica.hasCommittedEntries()) {
-            caughtUpNanos = nowNanos;
-        }
-        return nowNanos - caughtUpNanos < MAX_LAG_NANOS;
+    void markCaughtUp() {
+        waitingSinceNanos = 0;
     }
 
-    /** Starts a batch if one is due, and returns the time at which to call again. */
-    long poll(long nowNanos) {
-        if (taskPending || !replica.hasCommittedEntries()) {
-            return Loop.NO_DEADLINE;
+    /** Starts a batch if the committed entries have waited too long, or {@code hasLargeBacklog}. */
+    void startBatchIfBehind(boolean hasLargeBacklog, long nowNanos) {
+        if (!replica.hasCommittedEntries()) {
+            return;
         }
-        RaftGroup raftGroup = replica.getRaftGroup();
-        if (nowNanos < caughtUpNanos + MAX_BATCH_DELAY_NANOS && raftGroup.getUnappliedBytes() < MIN_BATCH_BYTES) {
-            return caughtUpNanos + MAX_BATCH_DELAY_NANOS;
+        if (waitingSinceNanos == 0) {
+            waitingSinceNanos = nowNanos;
+        }
+        boolean isBehind = hasLargeBacklog || nowNanos - waitingSinceNanos > MAX_LAG_NANOS;
+        if (!isBehind || taskPending || !host.hasBackgroundCapacity()) {
+            return;
         }
         entryBytes = 0;
         collecting = true;
-        if (!raftGroup.applyEntries(MAX_BATCH_BYTES)) {
-            caughtUpNanos = nowNanos;
+        if (!replica.getRaftGroup().applyEntries(MAX_BATCH_BYTES)) {
+            markCaughtUp();
         }
         collecting = false;
         synchronized (this) {
@@ -97,8 +92,8 @@ final class BackgroundApplier {
         }
         batchOpen = true;
         taskPending = true;
+        host.addBackgroundBatches(1);
         executor.execute(this::applyBatch, this::onTaskCompleted);
-        return Loop.NO_DEADLINE;
     }
 
     /** Adds a committed entry to the batch that is being started, or else applies it on the loop. */
@@ -161,6 +156,7 @@ final class BackgroundApplier {
 
     private void onTaskCompleted() {
         taskPending = false;
+        host.addBackgroundBatches(-1);
         finishBatch();
         replica.requestPoll();
     }

@@ -2,10 +2,13 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Pacer;
 import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.wal.WalAppender;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The order of work in one iteration over a loop's replicas. Each stage runs over all replicas that are ready for it, so they
@@ -13,6 +16,12 @@ import java.util.List;
  */
 final class Pipeline {
     private static final int MAX_REPLICA_COUNT = Topology.MAX_SHARD_COUNT;
+
+    private static final long PROPOSAL_INTERVAL_NANOS = 800_000;
+    private static final int PROPOSALS_PER_COMMIT_WAIT = 3;
+
+    /** The results of imports wait this long at most to share the writes of the next answers. */
+    private static final long MAX_PUBLISH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     // Indexed like the replicas, and flat so that an iteration does not touch idle ones.
     private final long[] proposalDeadlinesNanos = new long[MAX_REPLICA_COUNT];
@@ -22,12 +31,17 @@ final class Pipeline {
     private final List<Replica> replicas;
     private final LoopContext loop;
     private final ApplyScheduler applyScheduler;
+    private final Pacer pacer;
+    private long unpublishedMask;
+    private long publishDeadlineNanos = Loop.NO_DEADLINE;
+    private boolean hasProposed;
     private long stageStartNanos;
 
-    Pipeline(List<Replica> replicas, LoopContext loop) {
+    Pipeline(List<Replica> replicas, NodeContext node, LoopContext loop) {
+        pacer = new Pacer(PROPOSAL_INTERVAL_NANOS, PROPOSALS_PER_COMMIT_WAIT, node::getSiteNodeCount);
         this.replicas = replicas;
         this.loop = loop;
-        applyScheduler = new ApplyScheduler(replicas, this::publishResults);
+        applyScheduler = new ApplyScheduler(replicas, this::onEntriesApplied);
     }
 
     /** Runs the stages, and returns the time of the next iteration. */
@@ -35,7 +49,9 @@ final class Pipeline {
         long nowNanos = getNowNanos();
         stageStartNanos = nowNanos;
 
-        proposeEntries(nowNanos);
+        if (nowNanos >= pacer.getNextBatchNanos()) {
+            proposeEntries(nowNanos);
+        }
         endStage(Stage.PROPOSE);
 
         replicateEntries(nowNanos);
@@ -43,15 +59,17 @@ final class Pipeline {
         loop.getTransport().flush();
         endStage(Stage.REPLICATE);
 
-        applyScheduler.applyAwaitedEntries();
-        loop.getTransport().flush();
+        if (applyScheduler.applyAwaitedEntries() || nowNanos >= publishDeadlineNanos) {
+            publishResults();
+            loop.getTransport().flush();
+        }
         endStage(Stage.ANSWER);
 
-        long deadlineNanos = applyScheduler.applyOtherEntries(nowNanos);
+        long deadlineNanos = Math.min(applyScheduler.applyOtherEntries(nowNanos), publishDeadlineNanos);
         endStage(Stage.APPLY);
 
-        return Math.min(
-                deadlineNanos, Math.min(findEarliest(proposalDeadlinesNanos), findEarliest(replicationDeadlinesNanos)));
+        long proposalNanos = Math.max(pacer.getNextBatchNanos(), findEarliest(proposalDeadlinesNanos));
+        return Math.min(deadlineNanos, Math.min(proposalNanos, findEarliest(replicationDeadlinesNanos)));
     }
 
     ApplyScheduler getApplyScheduler() {
@@ -67,11 +85,13 @@ final class Pipeline {
     }
 
     void onEntryProposed(int replicaIndex) {
+        hasProposed = true;
         requestReplication(replicaIndex);
     }
 
     void recordCommitWait(long durationNanos) {
         loop.recordDuration(Stage.COMMIT_WAIT, durationNanos);
+        pacer.recordRoundTrip(durationNanos);
     }
 
     void onDurable(long position) {
@@ -91,6 +111,10 @@ final class Pipeline {
                 lowerDeadline(proposalDeadlinesNanos, index, replicas.get(index).proposeEntries(nowNanos));
             }
         }
+        if (hasProposed) {
+            hasProposed = false;
+            pacer.recordBatch(nowNanos);
+        }
     }
 
     private void replicateEntries(long nowNanos) {
@@ -104,8 +128,21 @@ final class Pipeline {
         }
     }
 
-    private void publishResults(int index) {
-        lowerDeadline(proposalDeadlinesNanos, index, replicas.get(index).publishResults(getNowNanos()));
+    private void onEntriesApplied(int index) {
+        replicas.get(index).onEntriesApplied(getNowNanos());
+        if (replicas.get(index).isLeader()) {
+            unpublishedMask |= 1L << index;
+            publishDeadlineNanos = Math.min(publishDeadlineNanos, stageStartNanos + MAX_PUBLISH_DELAY_NANOS);
+        }
+    }
+
+    private void publishResults() {
+        long nowNanos = getNowNanos();
+        for (; unpublishedMask != 0; unpublishedMask &= unpublishedMask - 1) {
+            int index = Long.numberOfTrailingZeros(unpublishedMask);
+            lowerDeadline(proposalDeadlinesNanos, index, replicas.get(index).publishResults(nowNanos));
+        }
+        publishDeadlineNanos = Loop.NO_DEADLINE;
     }
 
     /** Keeps a request that the replica made while it ran. */

@@ -32,7 +32,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements ApplyScheduler.Backlog {
     /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
-    private static final int MAX_ROUND_BYTES = 192 * 1024;
+    private static final int MAX_ROUND_BYTES = 128 * 1024;
+
+    /** With this many times that backlog, the loop takes a follower back from a background thread that gets no CPU time. */
+    private static final int TAKEOVER_FACTOR = 16;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -55,7 +58,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     private int publishedLeaderId = RaftGroup.NO_NODE;
     private boolean leader;
-    private boolean appliedByLoop;
+
     private boolean raftServing;
     private boolean fitToLead = true;
 
@@ -85,7 +88,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                         ? Collections.nCopies(positions.size(), new IndexAndHash(Long.MAX_VALUE, 0))
                         : positions);
         history.requirePositions(positions);
-        this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, loop.getApplyExecutor());
+        this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, host);
         this.appliesInBackground =
                 group != Topology.CONTROL_GROUP && node.getSettings().backgroundApply();
         this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
@@ -203,18 +206,21 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (raftGroup.getLeaderId() != publishedLeaderId) {
             publishStatus();
         }
-        appliedByLoop = !(appliesInBackground && backgroundApplier.isKeepingUp(nowNanos) && isFollowing());
-        if (!appliedByLoop) {
-            return Math.min(deadlineNanos, backgroundApplier.poll(nowNanos));
+        if (appliesInBackground && isFollowing()) {
+            backgroundApplier.startBatchIfBehind(getUnappliedBytes() > maxRoundBytes, nowNanos);
         }
         scheduleCommittedEntries();
         return deadlineNanos;
     }
 
-    /** Sends the results of the entries that were just applied, and returns the deadline of {@link #proposeEntries}. */
-    long publishResults(long nowNanos) {
+    void onEntriesApplied(long nowNanos) {
         awaitedEntries.removeAppliedEntries(nowNanos);
         scheduleCommittedEntries();
+    }
+
+    /** Sends the results of the applied entries, and returns the deadline of {@link #proposeEntries}. */
+    long publishResults(long nowNanos) {
+
         return leader ? stateMachine.publishResults(nowNanos) : Loop.NO_DEADLINE;
     }
 
@@ -236,10 +242,15 @@ public final class Replica implements ApplyScheduler.Backlog {
             // A new leader starts to serve once it has applied the entries of earlier terms.
             pipeline.requestReplication(indexInHost);
         }
+        if (!hasEntriesForLoop()) {
+            return 0;
+        }
         long previousAppliedBytes = appliedBytes;
-        return appliedByLoop && raftGroup.applyEntries(budgetBytes)
-                ? budgetBytes
-                : (int) (appliedBytes - previousAppliedBytes);
+        if (raftGroup.applyEntries(budgetBytes)) {
+            return budgetBytes;
+        }
+        backgroundApplier.markCaughtUp();
+        return (int) (appliedBytes - previousAppliedBytes);
     }
 
     void runMaintenance(boolean nodeHealthy) {
@@ -330,8 +341,15 @@ public final class Replica implements ApplyScheduler.Backlog {
         return leaderId != RaftGroup.NO_NODE && leaderId != node.getNodeId();
     }
 
+    private boolean hasEntriesForLoop() {
+        return hasCommittedEntries()
+                && (!isApplyingInBackground()
+                        || !isFollowing()
+                        || getUnappliedBytes() > (long) TAKEOVER_FACTOR * maxRoundBytes);
+    }
+
     private void scheduleCommittedEntries() {
-        if (!appliedByLoop || !hasCommittedEntries()) {
+        if (!hasEntriesForLoop()) {
             return;
         }
         if (!isFollowing()) {

@@ -33,6 +33,7 @@ public final class ReplicaHost implements Loop {
 
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
+    private static final int MAX_BACKGROUND_BATCH_COUNT = 8;
 
     /** The time after {@link NodeContext#beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
@@ -55,6 +56,7 @@ public final class ReplicaHost implements Loop {
     private long durablePosition;
     private long diskProgressNanos;
     private long nextMaintenanceNanos;
+    private int backgroundBatchCount;
     private int statusPhase;
     private int drainedReplicaCount;
 
@@ -63,7 +65,7 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
-        this.pipeline = new Pipeline(replicas, loop);
+        this.pipeline = new Pipeline(replicas, node, loop);
         storage.registerHost(this);
     }
 
@@ -127,6 +129,15 @@ public final class ReplicaHost implements Loop {
     /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
     boolean hasTransferCapacity() {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
+    }
+
+    /** Few batches may be queued, because the loop cannot apply a replica's entries while it has one. */
+    boolean hasBackgroundCapacity() {
+        return backgroundBatchCount < MAX_BACKGROUND_BATCH_COUNT;
+    }
+
+    void addBackgroundBatches(int delta) {
+        backgroundBatchCount += delta;
     }
 
     Pipeline getPipeline() {

@@ -35,6 +35,14 @@ public interface LoopContext {
         return 0;
     }
 
+    /**
+     * Returns how far work that no first answer waits for should be postponed and batched: from 0 on a node with time to spare, to
+     * 1 on one that needs its time for orders.
+     */
+    default double getLoadPressure() {
+        return Math.clamp((getNodeBusyShare() - 0.6) / 0.2, 0, 1);
+    }
+
     /** Makes the runtime call {@link Loop#poll} soon. */
     void wake();
 }

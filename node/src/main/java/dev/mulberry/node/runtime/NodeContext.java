@@ -110,6 +110,10 @@ public final class NodeContext {
         return topology;
     }
 
+    public int getSiteNodeCount() {
+        return topology.getNodeIds(getSite()).size();
+    }
+
     public void setTopology(Topology topology) {
         this.topology = topology;
     }

@@ -21,6 +21,9 @@ import org.agrona.DirectBuffer;
 final class LeaderSession {
     static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A shard that logs more than this per heartbeat has large batches anyway, and larger ones would delay its orders. */
+    private static final int HOT_SHARD_BYTES = 64 * 1024;
+
     private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact) {}
 
     private final CommandWriter commands = new CommandWriter();
@@ -29,10 +32,12 @@ final class LeaderSession {
     private final RollbackCheck rollbackCheck;
     private final SiteLinkTable statusTable;
     private final SiteLinkPair links;
+    private final ShippingTicks ticks;
     private final Peer[] peers;
     private final ShardImporter importer;
     private final SiteMembership membership;
     private long nextCheckNanos;
+    private long intervalStartProposedBytes;
     private long checkProposedBytes;
     private boolean isHeartbeatDue;
 
@@ -40,15 +45,16 @@ final class LeaderSession {
         this.shard = shard;
         this.sender = sender;
         this.statusTable = statusTable;
+        ticks = new ShippingTicks(shard.getShardId());
         long sessionId = shard.getLoopContext().getRandom().nextLong(1, Long.MAX_VALUE);
         links = SiteLinkPair.createLinks(shard.getNodeContext().getSite(), sessionId, nowNanos);
         peers = links.toList().stream()
                 .map(link -> new Peer(
                         link,
-                        new SiteExporter(shard, sender, link),
+                        new SiteExporter(shard, sender, link, ticks),
                         new ContactMonitor(shard, links, link.getSite(), nowNanos)))
                 .toArray(Peer[]::new);
-        importer = new ShardImporter(shard, links);
+        importer = new ShardImporter(shard, links, ticks);
         membership = new SiteMembership(shard);
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
@@ -138,6 +144,9 @@ final class LeaderSession {
     }
 
     private void runPeriodicChecks(long nowNanos) {
+        boolean isHot = shard.getProposedBytes() - intervalStartProposedBytes > HOT_SHARD_BYTES;
+        intervalStartProposedBytes = shard.getProposedBytes();
+        ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {

@@ -22,6 +22,7 @@ final class ShardImporter {
 
     private final Shard shard;
     private final SiteLinkPair links;
+    private final ShippingTicks ticks;
     private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
     private final CatchUpController catchUp = new CatchUpController();
     private final LongAdder rejectedImportCounter;
@@ -32,7 +33,8 @@ final class ShardImporter {
     private boolean hasQueuedEvents;
     private boolean hasUrgentBatch;
 
-    ShardImporter(Shard shard, SiteLinkPair links) {
+    ShardImporter(Shard shard, SiteLinkPair links, ShippingTicks ticks) {
+        this.ticks = ticks;
         this.shard = shard;
         this.links = links;
         Arrays.setAll(
@@ -75,7 +77,7 @@ final class ShardImporter {
             proposeImports(nowNanos);
         }
         if (hasQueuedEvents) {
-            importDeadlineNanos = Math.min(importDeadlineNanos, ShippingTicks.computeNextImportTick(nowNanos));
+            importDeadlineNanos = Math.min(importDeadlineNanos, ticks.computeNextImportTick(nowNanos));
         }
         catchUp.sampleLatency(shard.getProposedBytes(), shard.getUnappliedBytes(), nowNanos);
         return isDue;

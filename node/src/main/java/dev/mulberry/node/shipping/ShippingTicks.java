@@ -4,24 +4,46 @@ import dev.mulberry.node.runtime.Loop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The grid on a node's monotonic clock that paces shipping. All shards of a loop send on one tick, and so share one write
- * per peer. They import on another, so that both peers' batches share one entry, one fsync and one acknowledgement. The
- * sending tick is half an interval later, by which time that acknowledgement has usually been committed.
+ * The grid on a node's monotonic clock that paces one shard's shipping. Shards send on common ticks, and so share one write per
+ * peer. They import half an interval earlier, so that both peers' batches share one entry and one acknowledgement, which has
+ * usually been committed by the sending tick.
+ *
+ * <p>On a busy node, a shard uses only every second or third tick, and the shards import at different times. Otherwise orders
+ * would wait behind the imports of all shards at once. See journal/pacing.md.
  */
 final class ShippingTicks {
     /** A shard that has not shipped for this long gains nothing from batching. */
     static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long SEND_PHASE_NANOS = INTERVAL_NANOS / 2;
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final int MAX_SKIPPED_TICK_COUNT = 2;
+    private static final int IMPORT_PHASE_COUNT = 7;
 
-    private ShippingTicks() {}
+    private final int shardId;
+    private long intervalNanos;
+    private long sendPhaseNanos;
+    private long importPhaseNanos;
 
-    static long computeNextImportTick(long nowNanos) {
-        return Loop.computeNextTick(nowNanos, INTERVAL_NANOS);
+    ShippingTicks(int shardId) {
+        this.shardId = shardId;
+        setLoadPressure(0);
     }
 
-    static long computeNextSendTick(long nowNanos) {
-        return Loop.computeNextTick(nowNanos + SEND_PHASE_NANOS, INTERVAL_NANOS) - SEND_PHASE_NANOS;
+    void setLoadPressure(double loadPressure) {
+        long tickCount = 1 + Math.round(loadPressure * MAX_SKIPPED_TICK_COUNT);
+        intervalNanos = tickCount * TICK_NANOS;
+        // A node starts as the leader of every third shard, so the remainder of the id itself would not spread them.
+        sendPhaseNanos = shardId / IMPORT_PHASE_COUNT * TICK_NANOS;
+        importPhaseNanos = sendPhaseNanos
+                + TICK_NANOS / 2
+                + (tickCount == 1 ? 0 : shardId % IMPORT_PHASE_COUNT * TICK_NANOS / IMPORT_PHASE_COUNT);
+    }
+
+    long computeNextImportTick(long nowNanos) {
+        return Loop.computeNextTick(nowNanos + importPhaseNanos, intervalNanos) - importPhaseNanos;
+    }
+
+    long computeNextSendTick(long nowNanos) {
+        return Loop.computeNextTick(nowNanos + sendPhaseNanos, intervalNanos) - sendPhaseNanos;
     }
 }

@@ -19,6 +19,7 @@ final class SiteExporter {
 
     private final Shard shard;
     private final SiteLink link;
+    private final ShippingTicks ticks;
     private final OutboundStream[] streamsByOrigin = new OutboundStream[NodeId.MAX_SITE_COUNT];
     private final CancelForwarder cancelForwarder;
     private long sendDeadlineNanos = Loop.NO_DEADLINE;
@@ -26,7 +27,8 @@ final class SiteExporter {
     private boolean hasUrgentEvent;
     private boolean hasCancel;
 
-    SiteExporter(Shard shard, ShippingSender sender, SiteLink link) {
+    SiteExporter(Shard shard, ShippingSender sender, SiteLink link, ShippingTicks ticks) {
+        this.ticks = ticks;
         this.shard = shard;
         this.link = link;
         Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin));
@@ -76,7 +78,7 @@ final class SiteExporter {
         }
         cancelForwarder.flushCancels();
         if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
-            sendDeadlineNanos = ShippingTicks.computeNextSendTick(nowNanos);
+            sendDeadlineNanos = ticks.computeNextSendTick(nowNanos);
         }
         return sendDeadlineNanos;
     }

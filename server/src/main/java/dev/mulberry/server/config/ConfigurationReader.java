@@ -126,7 +126,9 @@ final class ConfigurationReader {
     }
 
     private static NodeResources readResources(Section section) {
-        int coreCount = section.getInt("cores", Runtime.getRuntime().availableProcessors(), 1, 1024);
+        int cpuCount = readNodeCpus(section).size();
+        int coreCount = section.getInt(
+                "cores", cpuCount > 0 ? cpuCount : Runtime.getRuntime().availableProcessors(), 1, 1024);
         int heapMebibytes = section.getInt("heap_mib", 2560, 256, 1 << 20);
         boolean canWarmUp = coreCount > 1 && heapMebibytes >= MIN_WARM_UP_HEAP_MEBIBYTES;
         return new NodeResources(
@@ -153,10 +155,21 @@ final class ConfigurationReader {
                     "loop_cpus",
                     "must list " + loopCount + " different CPUs, one for each shard and gateway loop, not " + loopCpus);
         }
-        return new CpuAssignment(
+        CpuAssignment assignment = new CpuAssignment(
                 loopCpus,
                 section.getIndexes("log_writer_cpus", CpuAffinity.MAX_CPU_COUNT),
                 section.getIndexes("background_cpus", CpuAffinity.MAX_CPU_COUNT));
+        List<Integer> cpus = readNodeCpus(section);
+        if (!cpus.isEmpty() && !assignment.isEmpty()) {
+            throw section.createError("cpus", "cannot be combined with loop_cpus, log_writer_cpus or background_cpus");
+        }
+        return cpus.isEmpty() ? assignment : CpuAssignment.divideCpus(cpus, loopCount);
+    }
+
+    private static List<Integer> readNodeCpus(Section section) {
+        return section.getIndexes("cpus", CpuAffinity.MAX_CPU_COUNT).stream()
+                .distinct()
+                .toList();
     }
 
     private static String readHost(Section section, String key, String defaultHost) {

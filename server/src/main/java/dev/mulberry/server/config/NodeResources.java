@@ -26,7 +26,7 @@ public record NodeResources(
         Duration batchInterval,
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
-    static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 5;
+    static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 3;
 
     /** The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap. */
     private static final int WARM_UP_DIRECT_MEBIBYTES = 1024;
@@ -47,11 +47,11 @@ public record NodeResources(
             "-XX:LoopOptsCount=5");
 
     static int getDefaultShardLoopCount(int coreCount) {
-        return Math.clamp(coreCount / 2, 1, MAX_LOOP_COUNT);
+        return Math.clamp((coreCount + 1) / 3, 1, MAX_LOOP_COUNT);
     }
 
     static int getDefaultGatewayLoopCount(int coreCount) {
-        return Math.clamp((coreCount + 1) / 3, 1, MAX_LOOP_COUNT);
+        return Math.clamp((coreCount + 3) / 4, 1, MAX_LOOP_COUNT);
     }
 
     public NodeSettings getNodeSettings() {

@@ -8,6 +8,7 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.server.os.CpuAffinity;
+import dev.mulberry.server.os.Posix;
 import dev.mulberry.storage.BackgroundExecutor;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
  * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
- * Batches therefore grow with load, with no timer. On a CPU of its own, a busy loop polls instead of waiting.
+ * A loop with a CPU of its own polls instead of waiting while its node is busy.
  *
  * <p>Only {@link #wake}, {@link #execute} and {@link #getTimings} may be called from other threads.
  */
@@ -50,6 +51,11 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** Leaves the core to its other hardware thread for a microsecond or two between epoll calls. */
     private static final int PAUSES_PER_SPIN = 40;
+
+    /** A wake-up costs a virtual machine 30 µs, which a node that is busier than this cannot spare. */
+    private static final double MIN_SPINNING_BUSY_SHARE = 0.55;
+
+    private static final long SEND_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final int address;
     private final LoopGroup group;
@@ -65,6 +71,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final LoopTimings timings = new LoopTimings();
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
+    private final @Nullable SenderThread sender;
     private @Nullable Loop loop;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
 
@@ -74,11 +81,9 @@ public final class LoopThread implements LoopContext, Transport {
     /** When this iteration received its first input, or 0 while the thread waits. */
     private long busySinceNanos;
 
-    private long lastBusyNanos;
     private long batchIntervalNanos;
 
-    /** Null unless the thread has a CPU of its own. */
-    private @Nullable SpinPolicy spinPolicy;
+    private boolean hasOwnCpu;
 
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
@@ -107,6 +112,7 @@ public final class LoopThread implements LoopContext, Transport {
         // A loop without such work starts no thread for it.
         LoopRole role = Address.getRole(address);
         applyQueue = backgroundApply && role == LoopRole.SHARD ? startQueue.apply("-apply") : backgroundQueue;
+        sender = role == LoopRole.GATEWAY ? new SenderThread(name.replace("gateway", "sender")) : null;
         snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
     }
 
@@ -143,6 +149,10 @@ public final class LoopThread implements LoopContext, Transport {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    public SenderThread getSender() {
+        return Objects.requireNonNull(sender, "only a gateway loop has a sender");
     }
 
     public IoEventLoop getEventLoop() {
@@ -246,10 +256,9 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** Moves the thread to {@code cpu}, where it may spin. Call on this thread. */
     void dedicateCpu(int cpu) {
-        if (CpuAffinity.restrictCurrentThread(List.of(cpu))) {
-            spinPolicy = new SpinPolicy();
-        } else {
-            LOGGER.warn("CPU {} of loop_cpus is not available to this process, so this loop shares the others", cpu);
+        hasOwnCpu = CpuAffinity.restrictCurrentThread(List.of(cpu));
+        if (!hasOwnCpu) {
+            LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
         }
     }
 
@@ -289,12 +298,18 @@ public final class LoopThread implements LoopContext, Transport {
 
     private void runLoop() {
         try {
+
+            Posix.requestPreciseTimers();
+
             long waitNanos = NO_WAIT;
             while (running) {
                 waitNanos = runIteration(waitNanos);
             }
         } catch (Throwable failure) {
             stopOnFailure(failure);
+        }
+        if (sender != null) {
+            sender.stopThread();
         }
         var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!eventLoop.isTerminated()) {
@@ -304,7 +319,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     private void waitForInput(long waitNanos) {
         long startNanos = timeSource.getMonotonicNanos();
-        if (spinPolicy != null && spinPolicy.shouldSpin(startNanos)) {
+        if (hasOwnCpu && busyShareMeter.measureMaxBusyShare(startNanos) > MIN_SPINNING_BUSY_SHARE) {
             do {
                 eventLoop.runNow();
                 for (int i = 0; i < PAUSES_PER_SPIN && waitNanos != NO_WAIT && !hasInput(); i++) {
@@ -313,9 +328,6 @@ public final class LoopThread implements LoopContext, Transport {
             } while (!hasInput() && timeSource.getMonotonicNanos() - startNanos < waitNanos);
         } else {
             eventLoop.run(waitNanos);
-        }
-        if (spinPolicy != null && hasInput()) {
-            spinPolicy.recordInput(startNanos, lastBusyNanos);
         }
     }
 
@@ -337,13 +349,17 @@ public final class LoopThread implements LoopContext, Transport {
         timings.recordStage(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
+        boolean hasUnfinishedSends = sender != null && sender.endIteration();
 
         long nowNanos = timeSource.getMonotonicNanos();
-        lastBusyNanos = nowNanos - busySinceNanos;
-        timings.recordIteration(lastBusyNanos);
+        if (hasUnfinishedSends) {
+            deadlineNanos = Math.min(deadlineNanos, nowNanos + SEND_CHECK_INTERVAL_NANOS);
+        }
+        long busyNanos = nowNanos - busySinceNanos;
+        timings.recordIteration(busyNanos);
         busySinceNanos = 0;
-        if (lastBusyNanos < batchIntervalNanos) {
-            LockSupport.parkNanos(batchIntervalNanos - lastBusyNanos);
+        if (busyNanos < batchIntervalNanos && deadlineNanos > nowNanos) {
+            LockSupport.parkNanos(batchIntervalNanos - busyNanos);
             nowNanos = timeSource.getMonotonicNanos();
         }
         return deadlineNanos <= nowNanos || !inbox.isEmpty()

@@ -20,6 +20,7 @@ final class GatewayConnection extends LoopConnection implements ClientConnection
     public void send(DirectBuffer buffer, int offset, int length) {
         // Other loops come first: a write to one of them advances many requests, and this write only one.
         thread.flush();
+        thread.getSender().prepareWrite(getStream());
         getStream().writeBytes(buffer, offset, length);
     }
 
@@ -45,6 +46,7 @@ final class GatewayConnection extends LoopConnection implements ClientConnection
 
     @Override
     void deliverInput(DirectBuffer buffer, int offset, int length) {
+        thread.getSender().recordRead();
         Objects.requireNonNull(listener).onBytesReceived(buffer, offset, length);
     }
 

@@ -21,6 +21,8 @@ public final class Posix {
     private static final int BACKGROUND_NICE_INCREMENT = 10;
 
     private static final int PRIO_PROCESS = 0;
+    private static final int PR_SET_TIMERSLACK = 29;
+
     private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
     private static final int SCHED_ATTR_BYTES = 48;
     private static final int SCHED_RUNTIME_OFFSET = 24;
@@ -71,6 +73,13 @@ public final class Posix {
             attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORTEST_SLICE_NANOS);
             FunctionDescriptor descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
             callFunction("syscall", descriptor, callNumber, 0L, attributes, 0L);
+        }
+    }
+
+    /** Makes this thread's sleeps end on time, instead of up to 50 µs late. */
+    public static void requestPreciseTimers() {
+        if (isLinux()) {
+            callFunction("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), PR_SET_TIMERSLACK, 1000L);
         }
     }
 

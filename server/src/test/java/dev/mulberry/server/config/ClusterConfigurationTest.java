@@ -31,7 +31,7 @@ class ClusterConfigurationTest {
                 readText(ONE_SITE + "cores = 2\n[defaults]\ncores = 8\ndata_directory = 'data/{name}'");
 
         assertThat(cluster.topology().getSiteCount()).isEqualTo(1);
-        assertThat(cluster.getNode("a1").resources().shardLoopCount()).isEqualTo(4);
+        assertThat(cluster.getNode("a1").resources().shardLoopCount()).isEqualTo(3);
         assertThat(cluster.getNode("a3").resources().getJvmOptions()).contains("-XX:ActiveProcessorCount=2");
         assertThat(cluster.getNode("a2").dataDirectory()).isEqualTo(directory.resolve("data/a2"));
     }
@@ -56,6 +56,16 @@ class ClusterConfigurationTest {
         assertThat(defaultNode.resources().getNodeSettings().fastFailureDetection())
                 .isFalse();
         assertThat(defaultNode.cpus().logWriterCpus()).isEmpty();
+    }
+
+    @Test
+    void givesEachLoopOneOfTheNodesCpusIfOneRemains() throws IOException {
+        assertThat(readText(ONE_SITE + "cores = 3\ncpus = [4, 5, 9, 10]")
+                        .getNode("a3")
+                        .cpus())
+                .isEqualTo(new CpuAssignment(List.of(4, 5), List.of(), List.of(9, 10)));
+        assertThat(readText(ONE_SITE + "cores = 3\ncpus = [4, 5]").getNode("a3").cpus())
+                .isEqualTo(new CpuAssignment(List.of(), List.of(), List.of(4, 5)));
     }
 
     @Test

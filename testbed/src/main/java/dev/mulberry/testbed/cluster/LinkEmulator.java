@@ -25,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
  * sockets, so that a node's write does not pay for waking it. That adds up to two intervals to the delay.
  */
 final class LinkEmulator implements AutoCloseable {
-    private static final long POLL_INTERVAL_NANOS = 400_000;
+    private static final long POLL_INTERVAL_NANOS = 800_000;
     private static final int READ_BUFFER_BYTES = 256 << 10;
 
     /** Connections to {@code listenAddress} travel in {@code direction} to {@code destination}. */

@@ -3,8 +3,6 @@ package dev.mulberry.testbed.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
-import dev.mulberry.server.config.CpuAssignment;
-import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.tls.ClusterCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -13,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,14 +40,14 @@ final class LocalClusterFile {
             configuration = writeClusterFile(
                     options,
                     CpuLayout.assignCpus(
-                            configuration.nodes(), CpuAffinity.getCurrentCpus(), options.generatorCpuCount()));
+                            configuration.nodes(), CpuLayout.getUsableCpus(), options.generatorCpuCount()));
         }
         ClusterCredentials.createMissingFiles(configuration);
         return configuration;
     }
 
     private static ClusterConfiguration writeClusterFile(
-            LocalClusterOptions options, Map<Integer, CpuAssignment> cpusByNodeId) throws IOException {
+            LocalClusterOptions options, Map<Integer, List<Integer>> cpusByNodeId) throws IOException {
         StringBuilder text = new StringBuilder("""
                 [cluster]
                 shard_count = %s
@@ -61,10 +60,9 @@ final class LocalClusterFile {
         int port = options.basePort() != 0 ? options.basePort() : findFreePorts(portCount);
         for (int nodeId : options.getNodeIds()) {
             text.append(formatNode(nodeId, port, options.siteCount()));
-            CpuAssignment cpus = cpusByNodeId.get(nodeId);
+            List<Integer> cpus = cpusByNodeId.get(nodeId);
             if (cpus != null) {
-                text.append("loop_cpus = %s\nlog_writer_cpus = %s\nbackground_cpus = %s\n"
-                        .formatted(cpus.loopCpus(), cpus.logWriterCpus(), cpus.backgroundCpus()));
+                text.append("cpus = " + cpus + "\n");
             }
             port += PORTS_PER_NODE;
         }

@@ -2,7 +2,6 @@ package dev.mulberry.testbed.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.server.config.CpuAssignment;
 import dev.mulberry.server.config.NodeConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,13 +19,14 @@ class CpuLayoutTest {
                         .build())
                 .nodes();
 
-        Collection<CpuAssignment> assignments =
+        Collection<List<Integer>> assignments =
                 CpuLayout.assignCpus(nodes, listCpus(0, 32), 8).values();
 
-        assertThat(assignments).flatMap(CpuAssignment::loopCpus).containsExactlyInAnyOrderElementsOf(listCpus(0, 18));
         assertThat(assignments)
-                .allMatch(assignment -> assignment.backgroundCpus().equals(listCpus(26, 30)));
-        assertThat(assignments).flatMap(CpuAssignment::logWriterCpus).hasSize(9).containsOnly(30, 31);
+                .flatMap(cpus -> cpus.subList(0, 2))
+                .containsExactlyInAnyOrderElementsOf(listCpus(0, 18));
+        assertThat(assignments).allMatch(cpus -> cpus.subList(2, cpus.size()).equals(listCpus(26, 32)));
+
         assertThat(CpuLayout.assignCpus(nodes, listCpus(0, 24), 6)).isEmpty();
     }
 

@@ -1,0 +1,51 @@
+package dev.mulberry.node.runtime;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * Spaces a loop's batches. A batch costs system calls, packets and wake-ups whatever its size, so unpaced loops fill every core
+ * at any load. The first batch after a pause is not delayed. The interval follows the time that a batch takes to be answered,
+ * so that a slow or congested network gets fewer packets. See journal/pacing.md.
+ */
+public final class Pacer {
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final int SMOOTHING = 32;
+
+    private static final int BASE_NODE_COUNT = 3;
+
+    private final IntSupplier siteNodeCount;
+    private final long baseIntervalNanos;
+    private final int batchesPerRoundTrip;
+    private long intervalNanos;
+    private long nextBatchNanos;
+    private long minRoundTripNanos = Long.MAX_VALUE;
+
+    /** A batch goes to every node of the site, so with over three nodes {@code baseIntervalNanos} grows in proportion. */
+    public Pacer(long baseIntervalNanos, int batchesPerRoundTrip, IntSupplier siteNodeCount) {
+        this.baseIntervalNanos = baseIntervalNanos;
+        this.batchesPerRoundTrip = batchesPerRoundTrip;
+        this.siteNodeCount = siteNodeCount;
+    }
+
+    /** Returns the earliest time of the next batch. */
+    public long getNextBatchNanos() {
+        return nextBatchNanos;
+    }
+
+    public void recordBatch(long nowNanos) {
+        if (minRoundTripNanos != Long.MAX_VALUE) {
+            long targetNanos = Math.min(minRoundTripNanos / batchesPerRoundTrip, MAX_INTERVAL_NANOS);
+            intervalNanos += (targetNanos - intervalNanos) / SMOOTHING;
+            minRoundTripNanos = Long.MAX_VALUE;
+        }
+        long minIntervalNanos =
+                baseIntervalNanos * Math.max(BASE_NODE_COUNT, siteNodeCount.getAsInt()) / BASE_NODE_COUNT;
+        nextBatchNanos = nowNanos + Math.max(minIntervalNanos, intervalNanos);
+    }
+
+    /** Only the least round trip between two batches counts, so that one stalled shard does not slow the others. */
+    public void recordRoundTrip(long durationNanos) {
+        minRoundTripNanos = Math.min(minRoundTripNanos, durationNanos);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.mulberry.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private int nodeCount = 3;
+    private final Pacer pacer = new Pacer(500_000, 4, () -> nodeCount);
+
+    @Test
+    void delaysOnlyABatchThatFollowsAnother() {
+        assertThat(pacer.getNextBatchNanos()).isZero();
+        pacer.recordBatch(7_000_000);
+        assertThat(pacer.getNextBatchNanos()).isEqualTo(7_500_000);
+    }
+
+    @Test
+    void intervalGrowsWithTheSite() {
+        nodeCount = 12;
+        assertThat(measureInterval(1_000_000)).isEqualTo(2_000_000);
+    }
+
+    @Test
+    void intervalFollowsTheLeastRoundTripWithinItsBounds() {
+        assertThat(measureInterval(8_000_000, 900_000_000)).isBetween(1_990_000L, 2_000_000L);
+        assertThat(measureInterval(900_000_000)).isBetween(3_990_000L, 4_000_000L);
+        assertThat(measureInterval(1_000_000)).isEqualTo(500_000);
+    }
+
+    private long measureInterval(long... roundTripsNanos) {
+        for (int batch = 0; batch < 500; batch++) {
+            Arrays.stream(roundTripsNanos).forEach(pacer::recordRoundTrip);
+            pacer.recordBatch(0);
+        }
+        return pacer.getNextBatchNanos();
+    }
+}

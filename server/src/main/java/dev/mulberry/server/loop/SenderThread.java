@@ -1,0 +1,62 @@
+package dev.mulberry.server.loop;
+
+import dev.mulberry.server.os.Posix;
+import dev.mulberry.transport.SendQueue;
+import dev.mulberry.transport.TlsStream;
+import java.util.concurrent.locks.LockSupport;
+
+/** Takes over a gateway loop's writes to its clients while the loop has a backlog of input. Otherwise it sleeps. */
+public final class SenderThread {
+    /** With fewer reads in an iteration, the writes cost less than waking this thread. */
+    private static final int MIN_READ_COUNT = 16;
+
+    /** If this thread lacks a CPU, the loop makes its own writes. */
+    private static final int MAX_UNFINISHED_SEND_COUNT = 24;
+
+    private final Thread thread;
+    private final SendQueue queue;
+    private int readCount;
+    private volatile boolean running = true;
+
+    SenderThread(String name) {
+        thread = Thread.ofPlatform().daemon().name(name).unstarted(this::completeSends);
+        queue = new SendQueue(() -> LockSupport.unpark(thread));
+        thread.start();
+    }
+
+    public void recordRead() {
+        readCount++;
+    }
+
+    /** Call before each write to a client. */
+    public void prepareWrite(TlsStream stream) {
+        if (readCount >= MIN_READ_COUNT && queue.countUnfinishedSends() < MAX_UNFINISHED_SEND_COUNT) {
+            stream.useSendQueue(queue);
+        }
+    }
+
+    /** Ends an iteration of the loop, and returns whether it must call again for sends that are not finished. */
+    boolean endIteration() {
+        readCount = 0;
+        queue.publishSends();
+        return queue.reapSends();
+    }
+
+    /** Finishes the sends, so that their streams can close. Called on the loop. */
+    void stopThread() {
+        running = false;
+        queue.publishSends();
+        queue.completeSends();
+        queue.reapSends();
+        readCount = 0;
+        LockSupport.unpark(thread);
+    }
+
+    private void completeSends() {
+        Posix.requestShortTimeSlice();
+        while (running) {
+            queue.completeSends();
+            LockSupport.park();
+        }
+    }
+}
