@@ -15,7 +15,7 @@ import java.util.function.IntConsumer;
  * up. Followers are applied in rounds, one after another, so that each one's state is loaded into the cache once a round.
  */
 final class ApplyScheduler {
-    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long BUDGET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MIN_BUDGET_BYTES = 1024;
     private static final int LARGE_BUDGET_BYTES = 32 * 1024;

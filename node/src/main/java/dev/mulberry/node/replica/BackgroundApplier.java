@@ -22,7 +22,7 @@ final class BackgroundApplier {
     private static final int MAX_BATCH_BYTES = 128 * 1024;
 
     /** Longer than a round of the {@link ApplyScheduler}, so that a loop that keeps up wakes no thread. */
-    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private enum BatchState {
         PENDING,

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ApplySchedulerTest {
-    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final List<FakeReplica> replicas = new ArrayList<>();
     private final List<Integer> polledIndexes = new ArrayList<>();
