@@ -33,6 +33,9 @@ final class CommandQueue {
             Reason.OVERLOADED,
             "the account has reached its limit of live postings, orders and pending requests; cancel some");
 
+    /** With more commands than this, their latency measures the queue rather than the network. */
+    private static final int MAX_UNQUEUED_COUNT = 256;
+
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
@@ -196,7 +199,9 @@ final class CommandQueue {
                                 command.requestId,
                                 nowNanos - command.arrivalNanos);
                 admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
-                context.getPacer().recordRoundTrip(nowNanos - command.arrivalNanos);
+                if (getSize() < MAX_UNQUEUED_COUNT) {
+                    context.getPacer().recordRoundTrip(nowNanos - command.arrivalNanos);
+                }
                 completeCommand(command);
             }
         }
