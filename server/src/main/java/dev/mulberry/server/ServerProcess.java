@@ -22,6 +22,7 @@ import dev.mulberry.server.node.NodeServer;
 import dev.mulberry.server.node.ServerEnvironment;
 import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.os.CpuAffinity;
+import dev.mulberry.server.os.DsyncFile;
 import dev.mulberry.server.os.HugePages;
 import dev.mulberry.server.os.InterruptCpu;
 import dev.mulberry.server.os.MemoryHolder;
@@ -32,6 +33,7 @@ import dev.mulberry.server.tls.ValidityPeriodException;
 import dev.mulberry.server.warmup.WarmUp;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.file.LocalFileSystem;
+import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -143,12 +145,19 @@ public final class ServerProcess {
 
     private NodeServer startServer(ServerEnvironment environment) throws IOException, InterruptedException {
         FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
+        // The previous process may have used io_uring even if this one does not.
+        for (String path : WriteAheadLog.listPaths(fileSystem)) {
+            DsyncFile.waitForWrites(configuration.dataDirectory().resolve(path));
+        }
         NodeConfig config = new NodeConfig(
                 configuration.nodeId(),
                 cluster.topology(),
                 configuration.resources().getNodeSettings(),
                 new SecretHash(cluster.readOperatorHash()));
         NodeServer server = new NodeServer(config, fileSystem, waitForValidCertificate(), environment);
+        if (configuration.resources().logIoUring()) {
+            server.useIoUring(configuration.dataDirectory()::resolve);
+        }
         String bindHost = configuration.addresses().bindHost();
         server.listenForPeers(
                 new InetSocketAddress(bindHost, configuration.addresses().peerPort()));

@@ -140,6 +140,7 @@ final class ConfigurationReader {
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,
                 section.getInt("log_mib", 1024, 64, 1 << 20),
+                section.getBoolean("log_io_uring", false),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 60 : 0, 0, 600)),

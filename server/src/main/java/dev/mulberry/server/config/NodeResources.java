@@ -20,6 +20,7 @@ public record NodeResources(
         boolean memoryHolder,
         int heapMebibytes,
         int logMebibytes,
+        boolean logIoUring,
         Duration historyRetention,
         boolean compressHistory,
         Duration maxWarmUpTime,

@@ -4,18 +4,24 @@ import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The thread that writes and syncs a node's write-ahead log. A failed write or sync is never retried, because the
  * kernel may have dropped the data and would report a second sync as successful.
+ *
+ * <p>After {@link #useIoUring}, the thread writes only the batches that the {@link RingLogWriter} delegates to it.
  */
 public final class LogWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
@@ -25,6 +31,7 @@ public final class LogWriter {
     private final Thread thread;
     private final LongAdder writtenBytes;
     private final SingleWriterRecorder commitMicros = new SingleWriterRecorder(2);
+    private @Nullable RingLogWriter ringWriter;
     private volatile boolean running = true;
     private volatile List<Integer> requestedCpus = List.of();
 
@@ -35,26 +42,79 @@ public final class LogWriter {
         thread = new Thread(this::writeBatches, "log-writer");
     }
 
+    /**
+     * Makes {@code loop} write the log through an io_uring. Call before either thread starts.
+     *
+     * @param pathResolver maps a path of the log's file system to the file that the ring writes
+     * @return false if the system refuses, in which case the thread writes every batch
+     */
+    public boolean useIoUring(LoopThread loop, Function<String, Path> pathResolver) {
+        try {
+            ringWriter = new RingLogWriter(log, this, loop, pathResolver);
+        } catch (IOException e) {
+            LOGGER.info("a thread writes the log, because io_uring is unavailable: {}", e.getMessage());
+            return false;
+        }
+        loop.attachRingWriter(ringWriter);
+        log.setWriterWakeup(loop::requestFlush);
+        return true;
+    }
+
     public void startThread() {
-        log.setWriterWakeup(() -> LockSupport.unpark(thread));
+        if (ringWriter == null) {
+            log.setWriterWakeup(this::wakeThread);
+        }
         thread.start();
     }
 
-    /** Moves the thread to {@code cpus}, unless that is empty. Call once. */
+    /** Moves the thread and new io_uring workers to {@code cpus}. If that is empty, the workers get the caller's CPUs. Call once. */
     public void assignCpus(List<Integer> cpus) {
         requestedCpus = cpus;
-        LockSupport.unpark(thread);
+        wakeThread();
+        if (ringWriter != null) {
+            ringWriter.assignWorkerCpus(cpus.isEmpty() ? CpuAffinity.getCurrentCpus() : cpus);
+        }
     }
 
     public void stopThread() throws InterruptedException {
         running = false;
-        LockSupport.unpark(thread);
+        wakeThread();
         thread.join();
+    }
+
+    /** Waits for the io_uring's last write. Call once, after this thread and the loops have stopped. */
+    public void closeRing() throws IOException {
+        if (ringWriter != null) {
+            ringWriter.close();
+        }
     }
 
     /** Returns the time to write and sync each batch since the previous call. Thread-safe. */
     public Histogram takeCommitMicros() {
         return commitMicros.getIntervalHistogram();
+    }
+
+    void wakeThread() {
+        LockSupport.unpark(thread);
+    }
+
+    /** Call on the thread that committed the log's latest batch. */
+    void recordCommit(long durationNanos) {
+        writtenBytes.add(log.getBatchBytes());
+        commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+    }
+
+    private boolean commitBatch() throws IOException {
+        if (ringWriter != null) {
+            return ringWriter.commitDelegatedBatch();
+        }
+        long startNanos = System.nanoTime();
+        if (!log.writeBatch()) {
+            return false;
+        }
+        log.syncBatch();
+        recordCommit(System.nanoTime() - startNanos);
+        return true;
     }
 
     private void moveToRequestedCpus() {
@@ -71,12 +131,7 @@ public final class LogWriter {
                 if (!requestedCpus.isEmpty()) {
                     moveToRequestedCpus();
                 }
-                long startNanos = System.nanoTime();
-                if (log.writeBatch()) {
-                    log.syncBatch();
-                    writtenBytes.add(log.getBatchBytes());
-                    commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-                } else {
+                if (!commitBatch()) {
                     LockSupport.park();
                 }
             }

@@ -73,6 +73,7 @@ public final class LoopThread implements LoopContext, Transport {
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private final @Nullable SenderThread sender;
     private @Nullable Loop loop;
+    private @Nullable RingLogWriter ringWriter;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
 
     /** One bit for each loop of the group that was sent to in this iteration. */
@@ -226,7 +227,7 @@ public final class LoopThread implements LoopContext, Transport {
         pendingFlushes.add(flush);
     }
 
-    /** Wakes the loops and writes to the peers that were sent to. */
+    /** Wakes the loops and writes to the peers that were sent to, and then starts the log's next write if it is due. */
     @Override
     public void flush() {
         for (; loopsToWake != 0; loopsToWake &= loopsToWake - 1) {
@@ -234,6 +235,10 @@ public final class LoopThread implements LoopContext, Transport {
         }
         for (Runnable flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
             flush.run();
+        }
+        if (ringWriter != null) {
+            ringWriter.pollCompletion();
+            ringWriter.submitDueBatch();
         }
     }
 
@@ -246,6 +251,19 @@ public final class LoopThread implements LoopContext, Transport {
     /** Returns the total busy time of the loop, and of each background thread that must keep up with it. */
     Stream<LongSupplier> streamBusyNanos() {
         return Stream.of(timings::getBusyNanos, backgroundQueue::getBusyNanos, applyQueue::getBusyNanos);
+    }
+
+    /** Call before the thread starts. */
+    void attachRingWriter(RingLogWriter newRingWriter) {
+        ringWriter = newRingWriter;
+        execute(newRingWriter::registerRing);
+    }
+
+    /** Makes a {@link #flush} follow, without an additional iteration if the caller is this loop. Thread-safe. */
+    void requestFlush() {
+        if (!eventLoop.inEventLoop()) {
+            wake();
+        }
     }
 
     void startThread(Loop newLoop) {
@@ -338,6 +356,10 @@ public final class LoopThread implements LoopContext, Transport {
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
         waitForInput(waitNanos);
+        if (ringWriter != null) {
+            // This wakes the loops of a durable batch, so it precedes the reset of this loop's flag.
+            ringWriter.pollCompletion();
+        }
         wakeRequested = false;
         if (!beginInput()) {
             return NO_WAIT;
@@ -349,6 +371,9 @@ public final class LoopThread implements LoopContext, Transport {
         timings.recordStage(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
+        if (ringWriter != null) {
+            deadlineNanos = Math.min(deadlineNanos, ringWriter.getDeadlineNanos());
+        }
         boolean hasUnfinishedSends = sender != null && sender.endIteration();
 
         long nowNanos = timeSource.getMonotonicNanos();

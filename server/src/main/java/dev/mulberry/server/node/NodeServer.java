@@ -16,6 +16,8 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.function.Function;
 
 /** One {@link Node} with its threads and sockets. */
 public final class NodeServer {
@@ -49,6 +51,11 @@ public final class NodeServer {
         clients = new ClientListener(loops, counters);
     }
 
+    /** Applies {@link LogWriter#useIoUring} to the first shard loop. Call before {@link #startThreads}. */
+    public void useIoUring(Function<String, Path> pathResolver) {
+        logWriter.useIoUring(loops.getThreads().getFirst(), pathResolver);
+    }
+
     public void startThreads() {
         logWriter.startThread();
         loops.startThreads(node::getLoop);
@@ -68,6 +75,7 @@ public final class NodeServer {
     public void stopThreads() throws IOException, InterruptedException {
         logWriter.stopThread();
         loops.stopThreads();
+        logWriter.closeRing();
         node.getWriteAheadLog().close();
     }
 

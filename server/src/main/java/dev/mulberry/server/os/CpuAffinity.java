@@ -47,12 +47,15 @@ public final class CpuAffinity {
         Posix.listThreadIds(processId).forEach(threadId -> restrictThread(threadId, cpus));
     }
 
-    private static boolean restrictThread(int threadId, List<Integer> cpus) {
+    static MemorySegment allocateMask(Arena arena, List<Integer> cpus) {
         BitSet bits = new BitSet();
         cpus.forEach(bits::set);
+        return arena.allocateFrom(JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MAX_CPU_COUNT / Long.SIZE));
+    }
+
+    private static boolean restrictThread(int threadId, List<Integer> cpus) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask =
-                    arena.allocateFrom(JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MAX_CPU_COUNT / Long.SIZE));
+            MemorySegment mask = allocateMask(arena, cpus);
             return Posix.isLinux()
                     && Posix.callFunction("sched_setaffinity", SIGNATURE, threadId, mask.byteSize(), mask) == 0;
         }

@@ -15,6 +15,7 @@ import dev.mulberry.server.network.HandshakeGroup;
 import dev.mulberry.server.network.PeerDirectory;
 import dev.mulberry.server.node.NodeServer;
 import dev.mulberry.server.node.ServerEnvironment;
+import dev.mulberry.server.os.DsyncFile;
 import dev.mulberry.server.tls.ClusterCredentials;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
@@ -62,10 +63,11 @@ final class ThrowawayCluster implements PeerDirectory {
     }
 
     /** The ports in the file only have to differ: the nodes listen on ports that the operating system picks. */
-    static ClusterConfiguration writeConfiguration(Path directory, int siteCount, boolean backgroundApply)
-            throws IOException {
+    static ClusterConfiguration writeConfiguration(
+            Path directory, int siteCount, boolean backgroundApply, boolean logIoUring) throws IOException {
         StringBuilder text = new StringBuilder("cluster.shard_count = 6\ndefaults.host = '" + HOST + "'\n");
         text.append("defaults.background_apply = " + backgroundApply + "\n");
+        text.append("defaults.log_io_uring = " + logIoUring + "\n");
         for (int index = 0; index < 3 * siteCount; index++) {
             String name = NodeId.formatName(NodeId.of(index / 3, index % 3 + 1));
             text.append("nodes.%s = { client_port = %s, peer_port = %s, metrics_port = %s }\n"
@@ -114,6 +116,10 @@ final class ThrowawayCluster implements PeerDirectory {
             NodeConfig config = new NodeConfig(node.nodeId(), getTopology(), settings, operatorHash);
             NodeServer server = new NodeServer(config, fileSystem, NodeTls.read(configuration, node), environment);
             servers.add(server);
+            if (node.resources().logIoUring()) {
+                // The compiler must see the real node's branches. A throwaway node never reads its log again.
+                server.useIoUring(_ -> DsyncFile.NULL_DEVICE);
+            }
             peerAddresses.put(node.nodeId(), server.listenForPeers(anyPort));
             clientAddresses.put(node.nodeId(), server.listenForClients(anyPort));
         }

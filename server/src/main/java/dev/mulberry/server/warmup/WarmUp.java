@@ -73,8 +73,8 @@ public final class WarmUp {
         long deadlineNanos = startNanos + resources.maxWarmUpTime().toNanos();
         try {
             IoUtil.delete(scratchDirectory.toFile(), false);
-            ClusterConfiguration configuration =
-                    ThrowawayCluster.writeConfiguration(scratchDirectory, siteCount, resources.backgroundApply());
+            ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(
+                    scratchDirectory, siteCount, resources.backgroundApply(), resources.logIoUring());
             long reportCount;
             try (var _ = new LogFilter()) {
                 boolean mayOverlap = resources.heapMebibytes() >= MIN_OVERLAP_HEAP_MEBIBYTES;

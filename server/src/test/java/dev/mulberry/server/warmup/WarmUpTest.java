@@ -12,11 +12,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
     @ParameterizedTest
-    @CsvSource({"3, false, false", "1, true, true"})
+    @CsvSource({"3, false, false, false", "1, true, true, true"})
     @Timeout(120)
     void tradesOnNineNodesInThisProcessAndStopsTheirThreads(
-            int siteCount, boolean backgroundApply, boolean mayOverlap, @TempDir Path directory) throws Exception {
-        ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(directory, siteCount, backgroundApply);
+            int siteCount, boolean backgroundApply, boolean mayOverlap, boolean logIoUring, @TempDir Path directory)
+            throws Exception {
+        ClusterConfiguration configuration =
+                ThrowawayCluster.writeConfiguration(directory, siteCount, backgroundApply, logIoUring);
 
         long reportCount = WarmUp.runRounds(configuration, new SystemTimeSource(), mayOverlap, System.nanoTime());
 

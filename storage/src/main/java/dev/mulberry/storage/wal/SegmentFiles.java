@@ -27,7 +27,7 @@ final class SegmentFiles implements Closeable {
     /** The names that {@link #createFile} gives. It takes the lowest free number, so longer numbers are not its own. */
     private static final Pattern FILE_NAME = Pattern.compile("(0|[1-9][0-9]{0,4})\\.log");
 
-    private record Entry(StorageFile file, long segmentNumber) {}
+    private record Entry(String path, StorageFile file, long segmentNumber) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final FileSystem fileSystem;
@@ -48,7 +48,7 @@ final class SegmentFiles implements Closeable {
     /** Adds an existing file that holds a newer segment than those added before. */
     void addExistingFile(String path, long segmentNumber) throws IOException {
         StorageFile file = fileSystem.open(path, OpenMode.DIRECT);
-        entries.addLast(new Entry(file, segmentNumber));
+        entries.addLast(new Entry(path, file, segmentNumber));
         // The previous process may have died between a write and its sync, and replay has seen that write.
         file.sync();
     }
@@ -57,8 +57,8 @@ final class SegmentFiles implements Closeable {
     void prewriteFiles(int fileCount, int segmentBytes) throws IOException {
         byte[] zeros = new byte[Math.min(segmentBytes, MAX_PREWRITE_BYTES)];
         while (entries.size() < fileCount) {
-            StorageFile file = createFile();
-            entries.addFirst(new Entry(file, UNUSED));
+            entries.addFirst(createFile());
+            StorageFile file = entries.getFirst().file;
             for (int position = 0; position < segmentBytes; position += zeros.length) {
                 file.write(position, zeros, 0, Math.min(zeros.length, segmentBytes - position));
             }
@@ -71,17 +71,21 @@ final class SegmentFiles implements Closeable {
      * otherwise a new one that grows as it is written.
      */
     StorageFile acquireFile(long segmentNumber, long firstProtectedNumber) throws IOException {
-        StorageFile file =
-                entries.getFirst().segmentNumber < firstProtectedNumber ? entries.removeFirst().file : createFile();
-        entries.addLast(new Entry(file, segmentNumber));
-        return file;
+        Entry entry = entries.getFirst().segmentNumber < firstProtectedNumber ? entries.removeFirst() : createFile();
+        entries.addLast(new Entry(entry.path, entry.file, segmentNumber));
+        return entry.file;
     }
 
-    private StorageFile createFile() throws IOException {
+    /** Returns the path of the file that {@link #acquireFile} returned last. */
+    String getNewestPath() {
+        return entries.getLast().path;
+    }
+
+    private Entry createFile() throws IOException {
         for (int fileNumber = 0; ; fileNumber++) {
             String path = DIRECTORY + "/" + fileNumber + ".log";
             if (!fileSystem.exists(path)) {
-                return fileSystem.open(path, OpenMode.DIRECT);
+                return new Entry(path, fileSystem.open(path, OpenMode.DIRECT), UNUSED);
             }
         }
     }

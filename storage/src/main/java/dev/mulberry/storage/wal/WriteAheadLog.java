@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.BitUtil;
+import org.agrona.MutableDirectBuffer;
 
 /**
  * A node's write-ahead log of opaque (group, bytes) records.
  *
  * <p>Each loop appends through its own {@link WalAppender}. One writer thread, which the runtime provides, repeats
  * {@code if (writeBatch()) syncBatch(); else park();}. Whatever all loops appended during one write becomes the next
- * batch, so batches grow with load and there is no timer to tune.
+ * batch, so batches grow with load. A writer with asynchronous I/O uses {@link #collectBatch} and {@link #exportBatch}.
  *
  * <p>The log is read only at start. Space returns when groups {@link #release} their records after a checkpoint. If
  * they are late the log grows rather than stalls, because the checkpoints themselves must be written. Methods not
@@ -49,7 +50,9 @@ public final class WriteAheadLog implements Closeable {
     /** The state is FAILED during each I/O call, so that any exception leaves it there. */
     private enum WriterState {
         IDLE,
+        COLLECTED,
         WRITTEN,
+        EXPORTED,
         FAILED
     }
 
@@ -135,33 +138,95 @@ public final class WriteAheadLog implements Closeable {
      * @return false if there were none; otherwise {@link #syncBatch} must follow
      */
     public boolean writeBatch() throws IOException {
+        if (!collectBatch()) {
+            return false;
+        }
+        writeCollectedBatch();
+        return true;
+    }
+
+    /** Returns whether {@link #collectBatch} would find a record. Writer only. */
+    public boolean hasPendingRecords() {
+        for (int i = 0; i < appenders.size(); i++) {
+            if (appenders.get(i).getQueue().hasRecords()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Makes one batch of the pending records, without I/O. Writer only.
+     *
+     * @return false if there were none; otherwise {@link #writeCollectedBatch} or {@link #exportBatch} must follow
+     */
+    public boolean collectBatch() {
         beginWriterStep(WriterState.IDLE);
         collectRecords();
         if (batch.getPayloadBytes() == 0) {
             state = WriterState.IDLE;
             return false;
         }
-        if (fileOffset > 0 && fileOffset + batch.getPaddedBytes() > segmentBytes) {
+        state = WriterState.COLLECTED;
+        return true;
+    }
+
+    /** Returns whether the collected batch starts a segment. Its file may be new, so it cannot be exported. Writer only. */
+    public boolean isBatchFirstInSegment() {
+        return fileOffset == 0 || fileOffset + batch.getPaddedBytes() > segmentBytes;
+    }
+
+    /**
+     * Copies the collected batch to the start of {@code destination}, without I/O. The caller writes it durably to {@link
+     * #getSegmentPath}, and then calls {@link #completeExportedBatch}. Writer only.
+     *
+     * @return the batch's position in the file
+     */
+    public long exportBatch(MutableDirectBuffer destination) {
+        beginWriterStep(WriterState.COLLECTED);
+        if (isBatchFirstInSegment()) {
+            throw new IllegalStateException("batch " + batchNumber + " starts a segment, so it cannot be exported");
+        }
+        int position = fileOffset;
+        destination.putBytes(0, batch.encode(segmentNumber, firstLiveSegmentNumber, batchNumber++), 0, getBatchBytes());
+        fileOffset += getBatchBytes();
+        state = WriterState.EXPORTED;
+        return position;
+    }
+
+    /** Advances and notifies the appenders of the exported batch, which must be durable. Writer only. */
+    public void completeExportedBatch() {
+        beginWriterStep(WriterState.EXPORTED);
+        publishDurablePositions();
+        state = WriterState.IDLE;
+    }
+
+    /** Returns the path of the current segment's file. Writer only. */
+    public String getSegmentPath() {
+        return files.getNewestPath();
+    }
+
+    /** Writes the collected batch. {@link #syncBatch} must follow. Writer only. */
+    public void writeCollectedBatch() throws IOException {
+        beginWriterStep(WriterState.COLLECTED);
+        if (fileOffset > 0 && isBatchFirstInSegment()) {
             startNextSegment();
         }
         byte[] bytes = batch.encode(segmentNumber, firstLiveSegmentNumber, batchNumber++);
         file.write(fileOffset, bytes, 0, batch.getPaddedBytes());
         fileOffset += batch.getPaddedBytes();
         state = WriterState.WRITTEN;
-        return true;
     }
 
     /** Makes the written batch durable, then advances and notifies its appenders. Writer only. */
     public void syncBatch() throws IOException {
         beginWriterStep(WriterState.WRITTEN);
         file.sync();
-        for (int i = 0; i < appenders.size(); i++) {
-            appenders.get(i).publishDurablePosition();
-        }
+        publishDurablePositions();
         state = WriterState.IDLE;
     }
 
-    /** Returns the size on disk of the batch that {@link #writeBatch} just wrote. Writer only. */
+    /** Returns the size on disk of the latest batch. Writer only. */
     public int getBatchBytes() {
         return batch.getPaddedBytes();
     }
@@ -186,6 +251,12 @@ public final class WriteAheadLog implements Closeable {
             throw new IllegalStateException("write-ahead log writer is " + state + ", expected " + expected);
         }
         state = WriterState.FAILED;
+    }
+
+    private void publishDurablePositions() {
+        for (int i = 0; i < appenders.size(); i++) {
+            appenders.get(i).publishDurablePosition();
+        }
     }
 
     private void collectRecords() {

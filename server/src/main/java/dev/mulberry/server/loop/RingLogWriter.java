@@ -1,0 +1,196 @@
+package dev.mulberry.server.loop;
+
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.server.os.DsyncFile;
+import dev.mulberry.server.os.IoUring;
+import dev.mulberry.storage.wal.WriteAheadLog;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the batches of all of a node's loops through an io_uring of one loop, which saves waking a thread for each.
+ *
+ * <p>The first batch of a segment may have to create a file and sync its directory. The loop must not block, so it delegates
+ * that batch to the {@link LogWriter}'s thread. Methods are called on the loop unless they say otherwise.
+ */
+final class RingLogWriter implements Closeable {
+    /** Between the starts of two batches. A batch after a longer pause starts at once. */
+    static final long MIN_INTERVAL_NANOS = 500_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RingLogWriter.class);
+
+    /** Only a record of about 1 MiB or more makes a larger batch, which is delegated. */
+    private static final int BUFFER_BYTES = 2 << 20;
+
+    private static final int BLOCK_BYTES = 4096;
+
+    private enum State {
+        IDLE,
+        SUBMITTED,
+        /** The writer thread owns the log, the ring and the file. */
+        DELEGATED,
+        FAILED
+    }
+
+    private final WriteAheadLog log;
+    private final LogWriter writer;
+    private final LoopThread loop;
+    private final Function<String, Path> pathResolver;
+    private final IoUring ring;
+    private final UnsafeBuffer buffer;
+    private @Nullable DsyncFile file;
+    private boolean mayUseDirectIo;
+    private long batchStartNanos;
+    private volatile State state = State.IDLE;
+
+    /** Call before {@code loop} starts. Throws if the system has no io_uring. */
+    RingLogWriter(WriteAheadLog log, LogWriter writer, LoopThread loop, Function<String, Path> pathResolver)
+            throws IOException {
+        if (!Epoll.isAvailable() || !loop.getEventLoop().isCompatible(CompletionHandle.class)) {
+            throw new IOException("the loops do not use the epoll transport");
+        }
+        this.log = log;
+        this.writer = writer;
+        this.loop = loop;
+        this.pathResolver = pathResolver;
+        ring = IoUring.createRing();
+        buffer = new UnsafeBuffer(BufferUtil.allocateDirectAligned(BUFFER_BYTES, BLOCK_BYTES));
+        batchStartNanos = getNowNanos() - MIN_INTERVAL_NANOS;
+    }
+
+    /** Makes a completion end the loop's wait for input. */
+    void registerRing() {
+        IoRegistration registration = loop.getEventLoop()
+                .register(new CompletionHandle())
+                .syncUninterruptibly()
+                .getNow();
+        registration.submit(EpollIoOps.EPOLLIN);
+    }
+
+    /** Thread-safe. */
+    void assignWorkerCpus(List<Integer> cpus) {
+        loop.execute(() -> {
+            try {
+                ring.restrictWorkers(cpus);
+            } catch (IOException e) {
+                LOGGER.warn("cannot move the io_uring workers to CPUs {}: {}", cpus, e.getMessage());
+            }
+        });
+    }
+
+    /** Reports the submitted batch as durable if its write has ended. */
+    void pollCompletion() {
+        if (state != State.SUBMITTED || !ring.hasCompletion()) {
+            return;
+        }
+        int result = ring.takeCompletion();
+        if (result != log.getBatchBytes()) {
+            String outcome = result < 0 ? "failed with errno " + -result : "ended after " + result + " bytes";
+            reportFailure(new IOException("a write of " + log.getBatchBytes() + " bytes to " + file + " " + outcome));
+            return;
+        }
+        log.completeExportedBatch();
+        writer.recordCommit(getNowNanos() - batchStartNanos);
+        state = State.IDLE;
+    }
+
+    /** Returns when {@link #submitDueBatch} can start a batch. The loop is woken if that time becomes earlier. */
+    long getDeadlineNanos() {
+        return state == State.IDLE && log.hasPendingRecords() ? batchStartNanos + MIN_INTERVAL_NANOS : Loop.NO_DEADLINE;
+    }
+
+    void submitDueBatch() {
+        long nowNanos = getNowNanos();
+        if (nowNanos < getDeadlineNanos() || !log.collectBatch()) {
+            return;
+        }
+        batchStartNanos = nowNanos;
+        if (log.isBatchFirstInSegment() || log.getBatchBytes() > BUFFER_BYTES) {
+            state = State.DELEGATED;
+            writer.wakeThread();
+            return;
+        }
+        try {
+            ring.submitWrite(log.exportBatch(buffer), buffer.addressOffset(), log.getBatchBytes());
+            state = State.SUBMITTED;
+        } catch (IOException e) {
+            reportFailure(e);
+        }
+    }
+
+    /** Commits the delegated batch and opens its segment, or returns false if there is none. Call on the writer thread. */
+    boolean commitDelegatedBatch() throws IOException {
+        if (state != State.DELEGATED) {
+            return false;
+        }
+        log.writeCollectedBatch();
+        log.syncBatch();
+        writer.recordCommit(getNowNanos() - batchStartNanos);
+        Path path = pathResolver.apply(log.getSegmentPath());
+        if (file == null) {
+            mayUseDirectIo = BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0;
+        }
+        closeFile();
+        file = new DsyncFile(path, mayUseDirectIo);
+        ring.setFile(file);
+        state = State.IDLE;
+        loop.wake();
+        return true;
+    }
+
+    /** Waits for the write in flight. Call after the loop and the writer thread have stopped. */
+    @Override
+    public void close() throws IOException {
+        ring.close();
+        closeFile();
+    }
+
+    private void closeFile() throws IOException {
+        try (var _ = file) {
+            file = null;
+        }
+    }
+
+    private void reportFailure(IOException failure) {
+        state = State.FAILED;
+        loop.stopOnFailure(failure);
+    }
+
+    private long getNowNanos() {
+        return loop.getTimeSource().getMonotonicNanos();
+    }
+
+    private final class CompletionHandle implements EpollIoHandle {
+        private final FileDescriptor descriptor = new FileDescriptor(ring.getDescriptor());
+
+        @Override
+        public FileDescriptor fd() {
+            return descriptor;
+        }
+
+        @Override
+        public void handle(IoRegistration registration, IoEvent event) {
+            loop.beginInput();
+        }
+
+        @Override
+        public void close() {
+            // The ring outlives the loop, because a write may be in flight.
+        }
+    }
+}
