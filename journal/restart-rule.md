@@ -99,3 +99,12 @@ and the 2 s after which a gateway sends the session to another node. The address
 
 "Harmless" was wrong for a mass cancel. In 2 of 600 simulator seeds, the waiting site imported the copy and then ran an order that the
 session had sent before it. The copy now withdraws the session's unanswered requests by name, as after a move.
+
+## A lost removal stalled the survey
+
+One simulator seed left a shard without a leader after every fault had healed. The leader of four voters had logged, but not sent, the
+removal of one. The site lost power, the removed voter's survey adopted that configuration, and then the leader's disk was emptied. As a
+non-voter, the replica waited for a recovered majority. The others could not recover, because it held the longest remaining log.
+
+The survey now starts again when all voters have answered and none holds the log that removed it. Treating the replica as a voter of its own,
+older configuration would have been simpler, but unsafe if the removal had committed. Discarding answers is always safe.

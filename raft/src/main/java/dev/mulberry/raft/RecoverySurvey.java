@@ -124,9 +124,32 @@ final class RecoverySurvey {
             (refreshDue ? getOtherVoters() : getAwaitedNodeIds()).forEach(this::sendRequest);
             if (refreshDue) {
                 askedNodeIds.retainAll(getOtherVoters());
+                restartIfRemovalIsLost();
             }
         }
         return resendDeadlineNanos;
+    }
+
+    /**
+     * An uncommitted removal of this replica can be lost with the disk that reported it. The other voters then need this
+     * replica again, so the survey discards all answers, which is as safe as losing them in the network.
+     */
+    private void restartIfRemovalIsLost() {
+        SnapshotMetadata ownPrefix = state.persistent.describeDurablePrefix();
+        if (!isVoter()
+                && getAwaitedNodeIds().isEmpty()
+                && !getHighestPosition(ownPrefix.getPosition()).isAtLeast(newestPrefix.getPosition())) {
+            newestPrefix = ownPrefix;
+            answers.clear();
+            startRound();
+        }
+    }
+
+    /** Returns the highest of {@code minPosition} and the voters' answers. */
+    private EntryId getHighestPosition(EntryId minPosition) {
+        return getVoterAnswers().stream()
+                .map(answer -> answer.durablePrefix().getPosition())
+                .reduce(minPosition, EntryId::max);
     }
 
     private void startRound() {
@@ -192,14 +215,9 @@ final class RecoverySurvey {
     }
 
     private void completeSurvey(EntryId minFloor) {
-        List<RecoveryAnswer> voterAnswers = getVoterAnswers();
-        state.recovery.setFloor(
-                voterAnswers.stream()
-                        .map(answer -> answer.durablePrefix().getPosition())
-                        .reduce(minFloor, EntryId::max),
-                isVoter());
+        state.recovery.setFloor(getHighestPosition(minFloor), isVoter());
         state.recovery.setRollbackPossible(
-                isLossAccepted() || voterAnswers.stream().allMatch(RecoveryAnswer::rollbackPossible));
+                isLossAccepted() || getVoterAnswers().stream().allMatch(RecoveryAnswer::rollbackPossible));
         complete = true;
     }
 

@@ -226,6 +226,28 @@ class RestartRuleTest {
     }
 
     @Test
+    void voterRecoversAfterItsUncommittedRemovalWasLostWithAnotherDisk() {
+        cluster = TestCluster.startGroup(4);
+        cluster.isolate(1, 2);
+        cluster.propose(getNode(1));
+        cluster.runForMillis(5);
+        cluster.isolate(1);
+        assertThat(getNode(1).group.removeMember(2)).isTrue();
+        getNode(1).requestPoll();
+        cluster.runForMillis(5);
+        restartAllNodes();
+        cluster.healNetwork();
+        cluster.isolate(1, 2);
+        cluster.runForMillis(500);
+
+        getNode(1).restartOn(new TestDisk());
+        cluster.healNetwork();
+
+        cluster.commitEverywhere();
+        assertThat(cluster.awaitLeader().group.getConfiguration().voters()).contains(2);
+    }
+
+    @Test
     void attestationLetsTwoOfThreeContinue() {
         long commandId = cluster.commitCommand();
         getNode(1).kill();
