@@ -38,7 +38,7 @@ public interface BackgroundExecutor {
                 Runnable::run);
     }
 
-    /** Like {@link #submit}, for a read that does not depend on earlier tasks and may overtake them. */
+    /** Like {@link #submit}, for a read that may overtake earlier tasks, and that later tasks may overtake. */
     default <T> void submitRead(Task<T> task, Consumer<T> completion) {
         submit(task, completion);
     }

@@ -29,7 +29,9 @@ public final class OriginLog {
     private long lastIndex;
     private long runningHash;
     private int unwrittenBlockCount;
-    private boolean isClosed;
+
+    /** Background reads check it too, because one can run after the task that deletes the files. */
+    private volatile boolean isClosed;
 
     OriginLog(StoredLog storedLog, BackgroundExecutor executor, HistorySettings settings, Runnable damageListener) {
         this.storedLog = storedLog;
@@ -91,7 +93,11 @@ public final class OriginLog {
         } else {
             executor.submitRead(
                     () -> {
-                        storedLog.fillPage(page);
+                        if (isClosed) {
+                            page.setStatus(HistoryPage.Status.UNAVAILABLE);
+                        } else {
+                            storedLog.fillPage(page);
+                        }
                         return page;
                     },
                     filled -> completeStoredRead(filled, callback));

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,20 @@ class OriginLogTest {
         ShardHistory.delete(disk, 0, 1);
 
         assertThat(disk.listPaths("")).isEmpty();
+    }
+
+    @Test
+    void readThatRunsAfterTheDeletionIsUnavailable() throws IOException {
+        run.appendAndSync(500);
+        CompletableFuture<HistoryPage> page = new CompletableFuture<>();
+        run.log.read(HistoryQuery.ofRange(1, 9, 9), page::complete);
+        run.history.close();
+        ShardHistory.delete(disk, 0, 1);
+
+        run.executor.runPendingTasks();
+
+        assertThat(page.resultNow().getStatus()).isEqualTo(HistoryPage.Status.UNAVAILABLE);
+        assertThat(run.damageCount).isZero();
     }
 
     @Test
