@@ -294,7 +294,13 @@ final class PendingRequests {
         sendAndClear(heldEntries, writer);
     }
 
-    void abandonRequests(Predicate<Request> filter, String detail) {
+    /** Ends every request. The repeat of a cancel whose acceptance was reported ends silently, because its outcome is known. */
+    void abandonAllRequests(String detail) {
+        entriesById.values().removeIf(entry -> entry.acceptanceReported);
+        abandonRequests(request -> true, detail);
+    }
+
+    private void abandonRequests(Predicate<Request> filter, String detail) {
         selectEntries(entry -> filter.test(entry.request))
                 .forEach(entry -> abandonEntry(entry, Reason.UNAVAILABLE, detail));
     }

@@ -220,7 +220,7 @@ public final class SessionCore {
             closed = true;
             links.close(/* logOut= */ cause == null);
             cancelRelay.close();
-            requests.abandonRequests(request -> true, CLOSED_DETAIL);
+            requests.abandonAllRequests(CLOSED_DETAIL);
             MulberryException failure =
                     cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL);
             queries.failAllQueries(failure);

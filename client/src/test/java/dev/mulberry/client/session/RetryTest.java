@@ -118,6 +118,19 @@ class RetryTest extends SessionFixture {
     }
 
     @Test
+    void closingDuringTheRepeatOfAnAcceptedMassCancelDoesNotRejectIt() {
+        sendRequest(MassCancel.ofAllInstruments(1));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(1));
+        sendRequest(new MassCancel(2, BOND));
+        killActiveNode();
+        assertThat(site.getActive().requestIds).containsExactly(1L, 2L);
+
+        core.close();
+
+        assertEvents("accepted 1", "OUTCOME_UNKNOWN 2", "closed");
+    }
+
+    @Test
     void anAcceptedCancelIsRepeatedOnlyAtANodeThatLoggedOnAfterIt() {
         sendRequest(new Cancel(3, BOND, 1));
         site.getActive()
