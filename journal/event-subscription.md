@@ -15,7 +15,8 @@ Plain paging was not exactly-once in three cases:
 
 - A read from the beginning silently skips archived events. The reader now asks for the digest of the beginning, which fails instead.
 - The cursor of one account's page passes other accounts' unconfirmed events. If their site is lost, the token is refused for good. The
-  reader limits it to the digest's cursor.
+  reader limits it to the cursor of the digest at the page's frontier. The digest of the current frontier was not enough: after a move it can
+  name a position of the site's replacement, which is above every void one. Two of about 30,000 seeds showed that.
 - The session still remembers that cursor, and is refused once with `HISTORY_LOST`. The simulator found this in 4 of 100 seeds. The
   subscription now retries, because the refusal also carries the cut-off.
 

@@ -3,16 +3,13 @@ package dev.mulberry.client.history;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
-import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads pages of the stable history that skip no event, and whose cursors every site accepts for good. */
 record StablePageReader(HistorySource source) {
-    private static final long FRONTIER = 0;
     private static final long FIRST_TIMESTAMP = 1;
 
     CompletableFuture<HistoryPage> readPage(int shard, Cursor after) {
@@ -31,24 +28,28 @@ record StablePageReader(HistorySource source) {
                 : CompletableFuture.completedFuture(page);
     }
 
-    /** The cursor of an account's page also passes other accounts' unstable events, which can be lost with their site. */
+    /**
+     * The cursor of an account's page also passes other accounts' unstable events, which can be lost with their site. Only the
+     * page's own frontier limits it: a later one can lie in the log of that site's replacement, beyond every void position.
+     */
     private CompletableFuture<HistoryPage> limitToFrontier(HistoryQuery query, HistoryPage page) {
         if (source.isOperator() || page.nextCursor().equals(query.after())) {
             return CompletableFuture.completedFuture(page);
         }
-        return source.sendQuery(Queries.readDigest(query.shard(), FRONTIER)).thenApply(digest -> {
-            if (digest.throughTimestamp() < page.frontier()) {
-                throw new MulberryException(
-                        Reason.NOT_CAUGHT_UP,
-                        "the frontier of shard " + query.shard() + " is behind an earlier answer");
-            }
-            Cursor next = query.after();
-            for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-                long stablePosition = Math.min(
-                        page.nextCursor().getPosition(site), digest.cursor().getPosition(site));
-                next = next.withPosition(site, Math.max(next.getPosition(site), stablePosition));
-            }
-            return new HistoryPage(page.events(), next, page.frontier(), page.endReached());
-        });
+        if (page.frontier() < FIRST_TIMESTAMP) {
+            return CompletableFuture.completedFuture(
+                    new HistoryPage(page.events(), query.after(), page.frontier(), page.endReached()));
+        }
+        return source.sendQuery(Queries.readDigest(query.shard(), page.frontier()))
+                .thenApply(digest -> {
+                    Cursor next = query.after();
+                    for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+                        long stablePosition = Math.min(
+                                page.nextCursor().getPosition(site),
+                                digest.cursor().getPosition(site));
+                        next = next.withPosition(site, Math.max(next.getPosition(site), stablePosition));
+                    }
+                    return new HistoryPage(page.events(), next, page.frontier(), page.endReached());
+                });
     }
 }

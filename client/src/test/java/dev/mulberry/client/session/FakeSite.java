@@ -7,12 +7,14 @@ import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.CancelDecoder;
+import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
@@ -103,6 +105,7 @@ final class FakeSite implements Connector {
         Cursor resumeCursor;
         Cursor lastOrderCursor;
         long lastQueryId;
+        long lastDigestTimestamp;
         boolean subscribed;
         boolean closed;
 
@@ -221,6 +224,13 @@ final class FakeSite implements Connector {
                     reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
                 case BookQueryDecoder.TEMPLATE_ID ->
                     lastQueryId = frame.decode(new BookQueryDecoder()).queryId();
+                case HistoryQueryDecoder.TEMPLATE_ID ->
+                    lastQueryId = frame.decode(new HistoryQueryDecoder()).queryId();
+                case DigestQueryDecoder.TEMPLATE_ID -> {
+                    DigestQueryDecoder query = frame.decode(new DigestQueryDecoder());
+                    lastQueryId = query.queryId();
+                    lastDigestTimestamp = query.throughTimestamp();
+                }
                 default -> {}
             }
         }
