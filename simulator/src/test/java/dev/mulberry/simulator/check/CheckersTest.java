@@ -116,6 +116,18 @@ class CheckersTest {
         assertViolation("stable history", () -> timestamps.checkApplication(view, 2, 1, fill.event(), nowNanos));
     }
 
+    @Test
+    void oddLotIsCaughtUnlessThePostingHadAReserveToReclaim() {
+        LotSizeChecker checker = new LotSizeChecker(BOND, 2);
+        commitEvent(0, new Event().reset(EventType.PARK).addItem(DEALER, 1, 0, 10));
+        commitEvent(1, new Event().reset(EventType.FENCE_VOTE));
+        commitEvent(1, createFill(5));
+        checker.checkEvents(logs);
+
+        commitEvent(1, createFill(5).set(EventField.REQUEST_ID, 2).set(EventField.POSTING_REQUEST_ID, 2));
+        assertViolation("not in lots", () -> checker.checkEvents(logs));
+    }
+
     private void postThirtyPerSite() {
         Event posted = new Event()
                 .reset(EventType.POSTED)
