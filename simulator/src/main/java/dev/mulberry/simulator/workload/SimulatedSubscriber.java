@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the history with the client library, and now and then resumes within a batch at another site. */
 public final class SimulatedSubscriber implements HistorySource {
@@ -37,7 +38,7 @@ public final class SimulatedSubscriber implements HistorySource {
     private final Account account;
     private final SubscriptionChecker checker;
     private final Supplier<String> siteChooser;
-    private final SessionDriver driver;
+    private SessionDriver driver;
     private EventToken token;
     private boolean expired;
 
@@ -46,13 +47,18 @@ public final class SimulatedSubscriber implements HistorySource {
         this.account = account;
         this.siteChooser = siteChooser;
         checker = new SubscriptionChecker(logs, account);
-        driver = new SessionDriver(cluster, 0, account.name(), SessionListener.NONE);
+        driver = new SessionDriver(cluster, 0, account.name(), new CloseListener());
         token = EventToken.ofBeginning(cluster.getSettings().shardCount());
     }
 
     /** Moves the session, and with it any open subscription. The library never leaves a lost site by itself. */
     public void moveToAnySite() {
-        driver.moveToSite(NodeId.parseSiteName(siteChooser.get()), MovePolicy.ACCEPT_OLDER_STATE);
+        int site = NodeId.parseSiteName(siteChooser.get());
+        if (driver.isClosed()) {
+            driver = new SessionDriver(cluster, site, account.name(), new CloseListener());
+        } else {
+            driver.moveToSite(site, MovePolicy.ACCEPT_OLDER_STATE);
+        }
     }
 
     public void subscribeAtAnySite() {
@@ -128,5 +134,19 @@ public final class SimulatedSubscriber implements HistorySource {
                 expired || Protocol.isTransient(reason) || reason == Reason.SITE_RETIRED,
                 "the subscription failed: %s",
                 failure);
+    }
+
+    /** Only retention may end the session, by archiving the position of its report stream. */
+    private final class CloseListener implements SessionListener {
+        @Override
+        public void onClosed(@Nullable MulberryException cause) {
+            cluster.getRecorder().recordOccurrence("subscriber.closed_sessions", String.valueOf(cause));
+            require(
+                    cause != null
+                            && cause.getReason() == Reason.HISTORY_EXPIRED
+                            && cluster.getSettings().mayArchive(0, Long.MAX_VALUE),
+                    "the subscriber's session was closed: %s",
+                    String.valueOf(cause));
+        }
     }
 }
