@@ -28,7 +28,7 @@ final class LoadObserver {
     private final NodeHistograms initialHistograms;
     private final RunClock clock;
     private final QuotaProbe quotaProbe;
-    private final boolean hasQuotaTransfers;
+    private final boolean samplesHotQuota;
     private final long endMillis;
 
     LoadObserver(
@@ -36,12 +36,14 @@ final class LoadObserver {
             Operator operator,
             NodeHistograms initialHistograms,
             RunClock clock,
-            long durationNanos) {
+            long durationNanos,
+            boolean isFirstGenerator) {
         this.initialHistograms = initialHistograms;
         this.target = target;
         this.clock = clock;
         quotaProbe = new QuotaProbe(operator, clock);
-        hasQuotaTransfers = operator.getSiteCount() > 1;
+        // Every generator would get the same samples, and each sample delays the hot shard.
+        samplesHotQuota = isFirstGenerator && operator.getSiteCount() > 1;
         endMillis = Math.ceilDiv(durationNanos, 1_000_000);
     }
 
@@ -52,9 +54,8 @@ final class LoadObserver {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             Future<List<AppliedFault>> faults = executor.submit(() -> target.applyFaults(clock, endMillis));
-            Future<List<QuotaSample>> hotQuota = executor.submit(() -> hasQuotaTransfers
-                    ? quotaProbe.sampleHotQuota(instruments.get(hotInstrument), endMillis)
-                    : List.of());
+            Future<List<QuotaSample>> hotQuota = executor.submit(() ->
+                    samplesHotQuota ? quotaProbe.sampleHotQuota(instruments.get(hotInstrument), endMillis) : List.of());
             Future<Optional<Double>> reclaimedRatio = executor.submit(() -> measureReclaimedRatio(instruments));
             Future<Optional<ClusterUsage>> clusterUsage = executor.submit(
                     () -> Optional.ofNullable(target.measureUsage(initialHistograms, clock, endMillis)));

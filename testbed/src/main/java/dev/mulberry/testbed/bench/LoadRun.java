@@ -104,7 +104,13 @@ final class LoadRun {
             }
             clock = createClock();
             ProgressDisplay display = generator.startLoad(clock);
-            observations = new LoadObserver(target, operator, initialHistograms, clock, schedule.durationNanos())
+            observations = new LoadObserver(
+                            target,
+                            operator,
+                            initialHistograms,
+                            clock,
+                            schedule.durationNanos(),
+                            options.partition().index() == 0)
                     .observeLoad(mapping.getInstruments(), hotInstrument, display, console);
             drainRequests(generator);
             CpuAffinity.restrictAllThreads(allCpus);
