@@ -10,8 +10,19 @@ import java.util.List;
  *
  * @param upToDateNodeIds the members that keep up with the leader and hold the whole history
  * @param load a positive weight; see {@link LoadEstimator}
+ * @param longTermLoad the same over a longer time, by which replicas are balanced
  */
-record GroupView(int group, int leaderId, Configuration members, List<Integer> upToDateNodeIds, double load) {
+record GroupView(
+        int group,
+        int leaderId,
+        Configuration members,
+        List<Integer> upToDateNodeIds,
+        double load,
+        double longTermLoad) {
+    GroupView withLongTermLoad() {
+        return new GroupView(group, leaderId, members, upToDateNodeIds, longTermLoad, longTermLoad);
+    }
+
     /** The control group has almost no load, and moving it would interrupt the planning itself. */
     boolean isShard() {
         return group != Topology.CONTROL_GROUP;

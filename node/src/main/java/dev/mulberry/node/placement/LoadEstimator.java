@@ -11,10 +11,14 @@ final class LoadEstimator {
     /** Long enough to ignore a burst, and short enough to give a hot shard room in the first seconds of an open. */
     private static final double SMOOTHING_SECONDS = 5;
 
+    /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */
+    private static final double LONG_TERM_SMOOTHING_SECONDS = 1800;
+
     private int previousLeaderId = NodeId.NONE;
     private long previousAppliedBytes;
     private long previousNanos;
     private double bytesPerSecond;
+    private double longTermBytesPerSecond;
 
     /** Leaves the time until the next sample out of the estimate. */
     void skipInterval() {
@@ -27,10 +31,20 @@ final class LoadEstimator {
             double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
             bytesPerSecond = (bytesPerSecond * SMOOTHING_SECONDS + (appliedBytes - previousAppliedBytes))
                     / (SMOOTHING_SECONDS + seconds);
+            longTermBytesPerSecond +=
+                    (bytesPerSecond - longTermBytesPerSecond) * seconds / (LONG_TERM_SMOOTHING_SECONDS + seconds);
         }
         previousLeaderId = leaderId;
         previousAppliedBytes = appliedBytes;
         previousNanos = nowNanos;
         return IDLE_BYTES_PER_SECOND + bytesPerSecond;
+    }
+
+    void raiseLongTermLoadToCurrent() {
+        longTermBytesPerSecond = Math.max(longTermBytesPerSecond, bytesPerSecond);
+    }
+
+    double getLongTermLoad() {
+        return IDLE_BYTES_PER_SECOND + longTermBytesPerSecond;
     }
 }

@@ -11,12 +11,14 @@ import java.util.List;
  * @param healthy whether its clock and its disk space allow it to lead
  * @param servingClients false once a drain has moved its clients to other nodes
  * @param catchingUp whether it is importing another site's backlog
+ * @param saturated whether a thread of its order path has almost no idle time
  * @param caughtUpGroups the groups whose log and history it holds in full
  */
 record NodeReport(
         boolean healthy,
         boolean servingClients,
         boolean catchingUp,
+        boolean saturated,
         int shardLoopCount,
         List<Integer> caughtUpGroups,
         List<LedGroup> ledGroups) {
@@ -40,11 +42,13 @@ record NodeReport(
         }
     }
 
-    static NodeReport of(NodeContext node, boolean servingClients, List<ReplicaStatus> statuses, long nowNanos) {
+    static NodeReport of(
+            NodeContext node, boolean servingClients, boolean saturated, List<ReplicaStatus> statuses, long nowNanos) {
         return new NodeReport(
                 node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
                 servingClients,
                 node.isCatchingUp(nowNanos),
+                saturated,
                 node.getSettings().shardLoopCount(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)

@@ -35,6 +35,8 @@ public final class PlacementService implements LoopService {
     /** The gateway loops of a draining node log their clients out gradually, within this time. */
     private static final long CLIENT_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final double SATURATED_BUSY_SHARE = 0.9;
+
     private final NodeContext node;
     private final LoopContext loop;
     private final ControlLoop control;
@@ -63,6 +65,7 @@ public final class PlacementService implements LoopService {
                 _ -> CompletableFuture.completedFuture(NodeReport.of(
                         node,
                         isServingClients(),
+                        loop.getNodeBusyShare() > SATURATED_BUSY_SHARE,
                         statuses.getStatuses(),
                         loop.getTimeSource().getMonotonicNanos())));
         new NodeCommands(node, control, this::awaitSurvey).registerCommands();

@@ -31,7 +31,8 @@ final class ReplicaPlanner {
         }
     }
 
-    static List<Step> planSteps(SiteView site) {
+    static List<Step> planSteps(SiteView surveyedSite) {
+        SiteView site = surveyedSite.withLongTermLoads();
         ReplicaPlanner planner = new ReplicaPlanner(site);
         for (GroupView group : site.groups()) {
             if (!site.isMoving(group)) {

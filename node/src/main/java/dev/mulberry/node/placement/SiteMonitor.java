@@ -47,6 +47,9 @@ final class SiteMonitor {
         if (reports.values().stream().anyMatch(NodeReport::catchingUp)) {
             // A backlog says nothing about later load, and moving leaders would take the time that it needs.
             estimatorsByGroup.values().forEach(LoadEstimator::skipInterval);
+        } else if (reports.values().stream().anyMatch(NodeReport::saturated)) {
+            // Waiting would now delay orders more than copying replicas does.
+            estimatorsByGroup.values().forEach(LoadEstimator::raiseLongTermLoadToCurrent);
         }
         List<GroupView> groups = leadersByGroup.values().stream()
                 .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
@@ -77,11 +80,15 @@ final class SiteMonitor {
                     return report != null && report.caughtUpGroups().contains(group.group());
                 })
                 .toList();
-        double load = estimatorsByGroup
-                .computeIfAbsent(group.group(), _ -> new LoadEstimator())
-                .estimateLoad(leaderId, group.appliedBytes(), nowNanos);
+        LoadEstimator estimator = estimatorsByGroup.computeIfAbsent(group.group(), _ -> new LoadEstimator());
+        double load = estimator.estimateLoad(leaderId, group.appliedBytes(), nowNanos);
         return new GroupView(
-                group.group(), leaderId, new Configuration(group.voters(), group.learners()), upToDateNodeIds, load);
+                group.group(),
+                leaderId,
+                new Configuration(group.voters(), group.learners()),
+                upToDateNodeIds,
+                load,
+                estimator.getLongTermLoad());
     }
 
     /** Returns for how long {@code condition} has held for a node without interruption. */

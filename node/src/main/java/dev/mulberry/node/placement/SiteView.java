@@ -10,6 +10,14 @@ import java.util.function.IntPredicate;
  * @param groups the groups that have a leader
  */
 record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, int leaderlessGroupCount) {
+    SiteView withLongTermLoads() {
+        return new SiteView(
+                replicaCount,
+                nodes,
+                groups.stream().map(GroupView::withLongTermLoad).toList(),
+                leaderlessGroupCount);
+    }
+
     /** Returns a node. One that the cluster file no longer lists counts as removed. */
     NodeView getNode(int nodeId) {
         return nodes.stream()

@@ -41,6 +41,7 @@ final class ModelSite {
 
     final List<Group> groups;
     final Set<Integer> stoppedNodeIds = new HashSet<>();
+    final Set<Integer> saturatedNodeIds = new HashSet<>();
     private final SiteMonitor monitor = new SiteMonitor(0);
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -73,14 +74,20 @@ final class ModelSite {
 
     /** Runs one round of planning per second, and returns the steps. */
     List<Step> runForSeconds(int seconds) {
+        return runForSeconds(seconds, 1);
+    }
+
+    List<Step> runForSeconds(int seconds, int secondsPerRound) {
         List<Step> allSteps = new ArrayList<>();
         for (int second = 0; second < seconds; second++) {
             nowNanos += TimeUnit.SECONDS.toNanos(1);
             groups.forEach(group -> group.appliedBytes +=
                     (long) (group.bytesPerSecond * random.nextDouble(1 - LOAD_NOISE, 1 + LOAD_NOISE)));
-            List<Step> steps = PlacementService.planSteps(surveySite());
-            steps.forEach(this::performStep);
-            allSteps.addAll(steps);
+            if (second % secondsPerRound == 0) {
+                List<Step> steps = PlacementService.planSteps(surveySite());
+                steps.forEach(this::performStep);
+                allSteps.addAll(steps);
+            }
         }
         return allSteps;
     }
@@ -93,7 +100,9 @@ final class ModelSite {
                     .filter(group -> group.leaderId == nodeId)
                     .map(this::describeGroup)
                     .toList();
-            reports.put(nodeId, new NodeReport(true, true, false, 2, groupIds, ledGroups));
+            reports.put(
+                    nodeId,
+                    new NodeReport(true, true, false, saturatedNodeIds.contains(nodeId), 2, groupIds, ledGroups));
         });
         return monitor.recordSurvey(reports, topology, data, nowNanos);
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
     private static final int SETTLE_SECONDS = 200;
+    private static final int REPLICA_SETTLE_SECONDS = 7200;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5, 6, 7, 12, 16})
@@ -32,6 +33,7 @@ class PlacementTest {
         site.applyPeakLoad(0.3);
 
         assertThat(site.runForSeconds(SETTLE_SECONDS)).noneMatch(step -> step.group() == 0);
+        assertThat(site.runForSeconds(REPLICA_SETTLE_SECONDS, 30)).noneMatch(step -> step.group() == 0);
         assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
         assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
     }
@@ -54,6 +56,35 @@ class PlacementTest {
         assertThat(steps)
                 .filteredOn(step -> step.action() == Action.ADD_LEARNER)
                 .hasSizeLessThanOrEqualTo((int) (replicaShare * (newNodeCount - oldNodeCount)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12})
+    void replicasFollowALastingLoadButNeitherAnOpenNorAPause(int nodeCount) {
+        ModelSite site = new ModelSite(nodeCount, 3);
+        long initialReplicaCount = site.getPlacements().getFirst().replicaCount();
+
+        site.applyPeakLoad(0.3);
+        assertThat(site.runForSeconds(90)).isNotEmpty().allMatch(step -> step.action() == Action.TRANSFER_LEADERSHIP);
+
+        site.runForSeconds(REPLICA_SETTLE_SECONDS, 30);
+        assertThat(site.getPlacements().getFirst().replicaCount()).isLessThan(initialReplicaCount);
+
+        site.groups.forEach(group -> group.bytesPerSecond = 0);
+        assertThat(site.runForSeconds(300)).allMatch(step -> step.action() == Action.TRANSFER_LEADERSHIP);
+    }
+
+    @Test
+    void replicasLeaveASaturatedNodeAtOnce() {
+        ModelSite site = new ModelSite(12, 3);
+        long initialReplicaCount = site.getPlacements().getFirst().replicaCount();
+        site.applyPeakLoad(0.3);
+        site.saturatedNodeIds.add(1);
+
+        site.runForSeconds(60);
+
+        assertThat(site.getPlacements().getFirst().replicaCount()).isLessThan(initialReplicaCount / 2);
+        assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
     }
 
     @Test
