@@ -136,7 +136,9 @@ public final class GatewayLoop implements ClientAcceptor {
         if (nowNanos >= context.getPacer().getNextBatchNanos()) {
             pollChannels(nowNanos);
         }
-        context.getWriteScheduler().setLoadPressure(loop.getLoadPressure());
+        context.getWriteScheduler()
+                .setLoadPressure(
+                        Math.max(loop.getLoadPressure(), context.getPacer().getNetworkPressure()));
         sessions.flushSessions(nowNanos);
         long sendNanos = context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos;
         deadlineNanos =

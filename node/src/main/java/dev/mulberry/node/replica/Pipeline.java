@@ -34,6 +34,10 @@ final class Pipeline {
     private final Pacer pacer;
     private long unpublishedMask;
     private long publishDeadlineNanos = Loop.NO_DEADLINE;
+
+    /** One batch of proposals commits in several parts if its shards have different followers. The parts share their writes. */
+    private long earliestPublishNanos;
+
     private boolean hasProposed;
     private long stageStartNanos;
 
@@ -59,8 +63,12 @@ final class Pipeline {
         loop.getTransport().flush();
         endStage(Stage.REPLICATE);
 
-        if (applyScheduler.applyAwaitedEntries() || nowNanos >= publishDeadlineNanos) {
+        if (applyScheduler.applyAwaitedEntries()) {
+            publishDeadlineNanos = earliestPublishNanos;
+        }
+        if (nowNanos >= publishDeadlineNanos) {
             publishResults();
+            earliestPublishNanos = nowNanos + pacer.getExtraIntervalNanos();
             loop.getTransport().flush();
         }
         endStage(Stage.ANSWER);
@@ -132,7 +140,8 @@ final class Pipeline {
         replicas.get(index).onEntriesApplied(getNowNanos());
         if (replicas.get(index).isLeader()) {
             unpublishedMask |= 1L << index;
-            publishDeadlineNanos = Math.min(publishDeadlineNanos, stageStartNanos + MAX_PUBLISH_DELAY_NANOS);
+            publishDeadlineNanos = Math.min(
+                    publishDeadlineNanos, Math.max(earliestPublishNanos, stageStartNanos + MAX_PUBLISH_DELAY_NANOS));
         }
     }
 

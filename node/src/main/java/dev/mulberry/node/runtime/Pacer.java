@@ -10,18 +10,19 @@ import java.util.function.IntSupplier;
  */
 public final class Pacer {
     private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_SCALED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int SMOOTHING = 32;
-
-    private static final int BASE_NODE_COUNT = 3;
+    private static final int BASE_PEER_COUNT = 2;
 
     private final IntSupplier siteNodeCount;
     private final long baseIntervalNanos;
     private final int batchesPerRoundTrip;
     private long intervalNanos;
+    private long extraIntervalNanos;
     private long nextBatchNanos;
     private long minRoundTripNanos = Long.MAX_VALUE;
 
-    /** A batch goes to every node of the site, so with over three nodes {@code baseIntervalNanos} grows in proportion. */
+    /** A batch goes to every peer in the site, so with over two peers the interval grows in proportion. */
     public Pacer(long baseIntervalNanos, int batchesPerRoundTrip, IntSupplier siteNodeCount) {
         this.baseIntervalNanos = baseIntervalNanos;
         this.batchesPerRoundTrip = batchesPerRoundTrip;
@@ -39,9 +40,23 @@ public final class Pacer {
             intervalNanos += (targetNanos - intervalNanos) / SMOOTHING;
             minRoundTripNanos = Long.MAX_VALUE;
         }
-        long minIntervalNanos =
-                baseIntervalNanos * Math.max(BASE_NODE_COUNT, siteNodeCount.getAsInt()) / BASE_NODE_COUNT;
-        nextBatchNanos = nowNanos + Math.max(minIntervalNanos, intervalNanos);
+        int peerCount = Math.max(BASE_PEER_COUNT, siteNodeCount.getAsInt() - 1);
+        long scaledNanos = Math.max(baseIntervalNanos, intervalNanos) * peerCount / BASE_PEER_COUNT;
+        extraIntervalNanos = Math.min(scaledNanos, MAX_SCALED_INTERVAL_NANOS) - baseIntervalNanos;
+        nextBatchNanos = nowNanos + baseIntervalNanos + extraIntervalNanos;
+    }
+
+    /** Returns the excess of the current interval over {@code baseIntervalNanos}: 0 for three nodes on a fast network. */
+    public long getExtraIntervalNanos() {
+        return extraIntervalNanos;
+    }
+
+    /**
+     * Returns the network's counterpart of {@link LoopContext#getLoadPressure}. It rises from 0 to 1 as the round trip takes the
+     * interval from two to four times {@code baseIntervalNanos}.
+     */
+    public double getNetworkPressure() {
+        return Math.clamp(((double) intervalNanos / (double) baseIntervalNanos - 2) / 2, 0, 1);
     }
 
     /** Only the least round trip between two batches counts, so that one stalled shard does not slow the others. */

@@ -17,9 +17,29 @@ class PacerTest {
     }
 
     @Test
-    void intervalGrowsWithTheSite() {
-        nodeCount = 12;
+    void intervalIsProportionalToThePeerCountUpToItsLimit() {
+        nodeCount = 9;
         assertThat(measureInterval(1_000_000)).isEqualTo(2_000_000);
+        assertThat(pacer.getExtraIntervalNanos()).isEqualTo(1_500_000);
+        assertThat(measureInterval(8_000_000)).isBetween(7_990_000L, 8_000_000L);
+
+        nodeCount = 255;
+        assertThat(measureInterval(8_000_000)).isEqualTo(30_000_000);
+    }
+
+    @Test
+    void onlyASlowRoundTripCausesNetworkPressure() {
+        measureInterval(2_000_000);
+        assertThat(pacer.getExtraIntervalNanos()).isZero();
+
+        nodeCount = 12;
+        measureInterval(4_000_000);
+        assertThat(pacer.getNetworkPressure()).isZero();
+
+        measureInterval(6_000_000);
+        assertThat(pacer.getNetworkPressure()).isBetween(0.49, 0.5);
+        measureInterval(900_000_000);
+        assertThat(pacer.getNetworkPressure()).isOne();
     }
 
     @Test
