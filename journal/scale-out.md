@@ -61,3 +61,9 @@ dropped 6 to 11 packets for every 100 that it sent, at about 80,000 segments/s, 
 Connections were silent for seconds, so sessions still failed over about once each. More generator VMs per site were not tried.
 
 Placement made 140 to 177 leadership transfers during each of these runs and its drain. Their cost was not isolated.
+
+## Fourth round: pacing
+
+**Definition, fixed before the first run.** A rate is *sustained* if 20 s of `open` at that rate, from an idle cluster, end with no
+violation, no unanswered request, no overload refusal and a fill p99 under 500 ms at every generator. A backlog can then be at most
+2.5% of the run.
