@@ -3,6 +3,7 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.simulator.workload.SimulatedSubscriber;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest extends Scenario {
@@ -23,5 +24,27 @@ class RetentionScenarioTest extends Scenario {
         }
 
         assertThat(awaitLeader("a").getDisk().listPaths("archive/")).isNotEmpty();
+    }
+
+    /** The cursor of an idle session advances every 5 s, and a restarted node cannot tell that the session has missed nothing. */
+    @Test
+    void subscriberReconnectsAfterRetentionHasClosedItsSession() {
+        startClusterWithRetention();
+        SimulatedSubscriber subscriber = new SimulatedSubscriber(
+                simulation.getCluster(), simulation.getCommittedLogs(), simulation.getAccount("dealer-2"), () -> "a");
+        postOffer(connectDealer("a"), 30_000);
+        SimulatedClient trader = connectTrader("a");
+        for (int round = 0; round < 60; round++) {
+            fillOrders(trader, 3);
+            runForMillis(40);
+        }
+        cyclePower("a");
+        runForMillis(3_000);
+        assertThat(simulation.getCluster().getCoverage()).containsKey("subscriber.closed_sessions");
+
+        subscriber.subscribeAtAnySite();
+        runForMillis(2_000);
+
+        assertThat(simulation.getCluster().getCoverage()).containsKey("subscriber.failures.HISTORY_EXPIRED");
     }
 }

@@ -92,21 +92,33 @@ class LocalClusterTest {
     @Test
     void stopsStampingWhileItsClockOffsetIsTwoSeconds() throws IOException {
         cluster.applyFault(Fault.parse("clock-offset", "a3", "2000"));
-        waitForMetric("a3", "mulberry_clock_may_stamp 0");
+        waitForMetric(cluster, "a3", "mulberry_clock_may_stamp 0");
 
         cluster.applyFault(Fault.parse("clock-offset", "a3", "0"));
-        waitForMetric("a3", "mulberry_clock_may_stamp 1");
+        waitForMetric(cluster, "a3", "mulberry_clock_may_stamp 1");
     }
 
+    /** Only a shard's leader in a cluster of three sites has the metrics of the links between sites. */
     @Test
-    void exportsEveryMetricThatTheAlertRulesUse() throws IOException {
+    void exportsEveryMetricThatTheAlertRulesUse(@TempDir Path directory) throws IOException, InterruptedException {
         List<String> metricNames = Pattern.compile("mulberry_\\w+")
                 .matcher(Files.readString(Path.of("../docs/alerts.yml")))
                 .results()
                 .map(MatchResult::group)
                 .toList();
 
-        assertThat(readMetrics("a1")).contains(metricNames);
+        try (LocalCluster threeSiteCluster = LocalCluster.start(LocalClusterOptions.builder(directory)
+                .nodesPerSite(1)
+                .replicaCount(1)
+                .shardCount(1)
+                .nodeSetting("cores", "1")
+                .nodeSetting("log_mib", "64")
+                .build())) {
+            threeSiteCluster.waitUntilReady(READY_TIMEOUT);
+            waitForMetric(threeSiteCluster, "a1", "mulberry_stranded_quantity");
+
+            assertThat(readMetrics(threeSiteCluster, "a1")).contains(metricNames);
+        }
     }
 
     private static void applyFaults(String nodeName, String... faults) {
@@ -115,16 +127,16 @@ class LocalClusterTest {
         }
     }
 
-    private static void waitForMetric(String nodeName, String expectedLine) throws IOException {
-        while (!readMetrics(nodeName).contains("\n" + expectedLine)) {
+    private static void waitForMetric(LocalCluster source, String nodeName, String expectedLine) throws IOException {
+        while (!readMetrics(source, nodeName).contains("\n" + expectedLine)) {
             assertThat(Thread.interrupted())
                     .as("timed out waiting for %s", expectedLine)
                     .isFalse();
         }
     }
 
-    private static String readMetrics(String nodeName) throws IOException {
-        int port = cluster.getConfiguration().getNode(nodeName).addresses().metricsPort();
+    private static String readMetrics(LocalCluster source, String nodeName) throws IOException {
+        int port = source.getConfiguration().getNode(nodeName).addresses().metricsPort();
         try (InputStream body =
                 URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
             return new String(body.readAllBytes(), UTF_8);
