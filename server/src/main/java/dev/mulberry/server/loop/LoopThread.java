@@ -383,7 +383,7 @@ public final class LoopThread implements LoopContext, Transport {
         long busyNanos = nowNanos - busySinceNanos;
         timings.recordIteration(busyNanos);
         busySinceNanos = 0;
-        if (busyNanos < batchIntervalNanos && deadlineNanos > nowNanos) {
+        if (busyNanos < batchIntervalNanos) {
             LockSupport.parkNanos(batchIntervalNanos - busyNanos);
             nowNanos = timeSource.getMonotonicNanos();
         }
