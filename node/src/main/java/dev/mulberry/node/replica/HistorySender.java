@@ -26,13 +26,15 @@ final class HistorySender {
 
     private final Replica replica;
     private final ReplicaHistory history;
+    private final TransferThrottle throttle;
     private final int peerId;
     private final int pageBytes;
     private int origin;
     private long nextIndex;
     private boolean reading;
 
-    HistorySender(Replica replica, ReplicaHistory history, int peerId, int pageBytes) {
+    HistorySender(Replica replica, ReplicaHistory history, TransferThrottle throttle, int peerId, int pageBytes) {
+        this.throttle = throttle;
         this.replica = replica;
         this.history = history;
         this.peerId = peerId;
@@ -51,11 +53,18 @@ final class HistorySender {
     }
 
     private void readNextPage() {
+        if (!reading && pageEndIndexes.size() < WINDOW_PAGE_COUNT) {
+            reading = true;
+            throttle.addRead(this::startRead);
+        }
+    }
+
+    private void startRead() {
         OriginLog log = history.getFiles().getLog(origin);
-        if (reading || pageEndIndexes.size() >= WINDOW_PAGE_COUNT || nextIndex > log.getLastIndex()) {
+        if (nextIndex > log.getLastIndex()) {
+            reading = false;
             return;
         }
-        reading = true;
         int readOrigin = origin;
         long readIndex = nextIndex;
         log.read(HistoryQuery.ofRange(nextIndex, log.getLastIndex(), pageBytes), page -> {

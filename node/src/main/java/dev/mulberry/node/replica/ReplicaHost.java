@@ -50,6 +50,7 @@ public final class ReplicaHost implements Loop {
 
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
     private final Pipeline pipeline;
+    private final TransferThrottle transferThrottle;
     private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
@@ -66,6 +67,7 @@ public final class ReplicaHost implements Loop {
         this.storage = storage;
         this.statuses = statuses;
         this.pipeline = new Pipeline(replicas, node, loop);
+        this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
         storage.registerHost(this);
     }
 
@@ -116,6 +118,7 @@ public final class ReplicaHost implements Loop {
         }
         getCheckpointer().poll(nowNanos);
         long deadlineNanos = Math.min(nextMaintenanceNanos, failureDetector.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, transferThrottle.poll(nowNanos));
         loop.recordDuration(Stage.MAINTAIN, getNowNanos() - nowNanos);
         return Math.min(deadlineNanos, pipeline.runStages(getAppender()));
     }
@@ -138,6 +141,10 @@ public final class ReplicaHost implements Loop {
 
     void addBackgroundBatches(int delta) {
         backgroundBatchCount += delta;
+    }
+
+    TransferThrottle getTransferThrottle() {
+        return transferThrottle;
     }
 
     Pipeline getPipeline() {

@@ -36,20 +36,27 @@ final class TransferServer {
             minIndex = appliedIndex;
         }
         if (snapshotFile.getDurableIndex() >= minIndex) {
-            snapshotFile.readChunk(
-                    request.fileOffset(),
-                    chunkBytes,
-                    chunk -> replica.sendTransferMessage(senderId, new SnapshotData(chunk)));
+            host.getTransferThrottle().addRead(() -> sendChunk(senderId, request.fileOffset()));
         } else {
             host.getCheckpointer().requestCheckpoint(replica);
             replica.sendTransferMessage(senderId, new SnapshotOffer(minIndex));
         }
     }
 
+    private void sendChunk(int peerId, long fileOffset) {
+        // The replica may have been removed while the read waited.
+        if (snapshotFile.getDurableIndex() > 0) {
+            snapshotFile.readChunk(
+                    fileOffset, chunkBytes, chunk -> replica.sendTransferMessage(peerId, new SnapshotData(chunk)));
+        }
+    }
+
     void onHistoryRequest(int senderId, HistoryRequest request) {
         if (history.hasOrigin(request.origin())) {
             historySendersByPeerId
-                    .computeIfAbsent(senderId, _ -> new HistorySender(replica, history, senderId, chunkBytes))
+                    .computeIfAbsent(
+                            senderId,
+                            _ -> new HistorySender(replica, history, host.getTransferThrottle(), senderId, chunkBytes))
                     .onRequest(request);
         }
     }
