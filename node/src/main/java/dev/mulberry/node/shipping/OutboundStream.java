@@ -7,6 +7,7 @@ import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
  * A replacement site needs the log from its first event, so it is served from the archive as well.
  */
 final class OutboundStream {
+    /** Shorter than the time after which the receiver restarts a silent stream. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
@@ -31,6 +35,7 @@ final class OutboundStream {
     private long limitIndex;
     private boolean isReading;
     private long missingIndex;
+    private long pausedUntilNanos;
 
     OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin) {
         this.shard = shard;
@@ -39,7 +44,7 @@ final class OutboundStream {
         this.origin = origin;
         NodeContext node = shard.getNodeContext();
         maxBatchBytes = node.getSettings().scaleSize(32 << 10, 256);
-        pageBytes = node.getSettings().scaleSize(256 << 10, 2048);
+        pageBytes = node.getSettings().scaleSize(64 << 10, 2048);
         historyReadCounter = node.getCounters().getCounter("shipping_history_reads");
         failedReadCounter = node.getCounters().getCounter("shipping_failed_history_reads");
     }
@@ -65,7 +70,8 @@ final class OutboundStream {
     boolean hasSendableEvents() {
         return !isReading
                 && nextIndex <= limitIndex
-                && nextIndex <= shard.getEngine().getLastIndex(origin);
+                && nextIndex <= shard.getEngine().getLastIndex(origin)
+                && (pausedUntilNanos == 0 || getNowNanos() >= pausedUntilNanos);
     }
 
     /** Sends one batch from memory, or starts to read one from disk. Requires {@link #hasSendableEvents}. */
@@ -92,7 +98,7 @@ final class OutboundStream {
             sender.addToBatch(event);
             index++;
         } while (index <= limitIndex && sender.getBatchBytes() < maxBatchBytes && log.readRecent(index, event));
-        finishBatch(firstTimestamp, isUrgent);
+        finishBatch(firstTimestamp, event.getTimestamp(), isUrgent);
     }
 
     private void sendPage(long fromIndex, HistoryPage page) {
@@ -111,17 +117,31 @@ final class OutboundStream {
         for (int row = 0; row < page.getEventCount(); row++) {
             sender.addToBatch(page.getEvent(row));
         }
-        finishBatch(page.getEvent(0).getTimestamp(), /* isUrgent= */ false);
+        finishBatch(
+                page.getEvent(0).getTimestamp(),
+                page.getEvent(page.getEventCount() - 1).getTimestamp(),
+                /* isUrgent= */ false);
     }
 
-    private void finishBatch(long firstTimestamp, boolean isUrgent) {
+    private void finishBatch(long firstTimestamp, long lastTimestamp, boolean isUrgent) {
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         boolean isBacklog =
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
         int sentCount = sender.sendBatch(isBacklog ? Address.toBulk(destination) : destination, isUrgent);
         nextIndex += sentCount;
+        pausedUntilNanos = isBacklog ? getNowNanos() + computePauseNanos(lastTimestamp - firstTimestamp) : 0;
         if (sentCount == 0) {
             suspendSending();
         }
+    }
+
+    /** A busy node sends a backlog only twice as fast as it is imported. The windows of all shards at once would stall its loop. */
+    private long computePauseNanos(long batchSpanNanos) {
+        double pauseNanos = Math.min((double) MAX_PAUSE_NANOS, (double) batchSpanNanos / (2 * link.getCatchUpSpeed()));
+        return (long) (shard.getLoopContext().getLoadPressure() * pauseNanos);
+    }
+
+    private long getNowNanos() {
+        return shard.getLoopContext().getTimeSource().getMonotonicNanos();
     }
 }

@@ -8,14 +8,18 @@ import java.util.concurrent.locks.LockSupport;
 /** Takes over a gateway loop's writes to its clients while the loop has a backlog of input. Otherwise it sleeps. */
 public final class SenderThread {
     /** With fewer reads in an iteration, the writes cost less than waking this thread. */
-    private static final int MIN_READ_COUNT = 32;
+    private static final int MIN_READ_COUNT = 16;
 
     /** If this thread lacks a CPU, the loop makes its own writes. */
-    private static final int MAX_UNFINISHED_SEND_COUNT = 24;
+    private static final int MAX_UNFINISHED_SEND_COUNT = 96;
+
+    /** The thread starts while the loop is still encrypting. */
+    private static final int WRITES_PER_HANDOVER = 8;
 
     private final Thread thread;
     private final SendQueue queue;
     private int readCount;
+    private int writeCount;
     private volatile boolean running = true;
 
     SenderThread(String name) {
@@ -32,6 +36,9 @@ public final class SenderThread {
     public void prepareWrite(TlsStream stream) {
         if (readCount >= MIN_READ_COUNT && queue.countUnfinishedSends() < MAX_UNFINISHED_SEND_COUNT) {
             stream.useSendQueue(queue);
+        }
+        if (++writeCount % WRITES_PER_HANDOVER == 0) {
+            queue.publishSends();
         }
     }
 
