@@ -42,8 +42,8 @@ final class BackgroundApplier {
     private final ReplicaHistory history;
     private final BackgroundExecutor executor;
 
-    /** Guarded by this object's monitor. */
-    private BatchState batchState = BatchState.APPLIED;
+    /** Written under this object's monitor. */
+    private volatile BatchState batchState = BatchState.APPLIED;
 
     private int entryBytes;
     private boolean collecting;
@@ -63,6 +63,11 @@ final class BackgroundApplier {
 
     boolean hasOpenBatch() {
         return batchOpen;
+    }
+
+    /** Returns whether {@link #finishBatch} would have to wait for the background thread. */
+    boolean isRunning() {
+        return batchState == BatchState.APPLYING;
     }
 
     void markCaughtUp() {

@@ -345,7 +345,8 @@ public final class Replica implements ApplyScheduler.Backlog {
         return hasCommittedEntries()
                 && (!isApplyingInBackground()
                         || !isFollowing()
-                        || getUnappliedBytes() > (long) TAKEOVER_FACTOR * maxRoundBytes);
+                        || (getUnappliedBytes() > (long) TAKEOVER_FACTOR * maxRoundBytes
+                                && !backgroundApplier.isRunning()));
     }
 
     private void scheduleCommittedEntries() {

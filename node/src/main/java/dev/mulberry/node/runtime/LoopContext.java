@@ -40,7 +40,7 @@ public interface LoopContext {
      * 1 on one that needs its time for orders.
      */
     default double getLoadPressure() {
-        return Math.clamp((getNodeBusyShare() - 0.6) / 0.2, 0, 1);
+        return Math.clamp((getNodeBusyShare() - 0.7) / 0.15, 0, 1);
     }
 
     /** Makes the runtime call {@link Loop#poll} soon. */

@@ -142,7 +142,7 @@ final class ConfigurationReader {
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 // Saves a thread wake-up per commit. Off because a file time update can make the loop wait for the
                 // disk; turn it on where CPU is scarce and the volume has lazytime. See journal/log-io-uring.md.
-                section.getBoolean("log_io_uring", false),
+                section.getBoolean("log_io_uring", true),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 60 : 0, 0, 600)),

@@ -53,7 +53,7 @@ public final class LoopThread implements LoopContext, Transport {
     private static final int PAUSES_PER_SPIN = 40;
 
     /** A wake-up costs a virtual machine 30 µs, which a node that is busier than this cannot spare. */
-    private static final double MIN_SPINNING_BUSY_SHARE = 0.55;
+    private static final double MIN_SPINNING_BUSY_SHARE = 0.65;
 
     private static final long SEND_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
