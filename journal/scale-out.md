@@ -67,3 +67,111 @@ Placement made 140 to 177 leadership transfers during each of these runs and its
 **Definition, fixed before the first run.** A rate is *sustained* if 20 s of `open` at that rate, from an idle cluster, end with no
 violation, no unanswered request, no overload refusal and a fill p99 under 500 ms at every generator. A backlog can then be at most
 2.5% of the run.
+
+Four clusters ran side by side on 111 VMs, by the method of `docs/performance.md`. No report had a violation. Builds were run in
+sequence, not alternately, so only large differences mean anything.
+
+| Build | Change |
+|---|---|
+| A | Pacing by the round trip, up to 4 ms. Only the least interval grows with the site |
+| B | The whole interval grows with the number of peers, up to 12 ms, and a shard loop paces its results too. A slow network defers confirmations as a busy node does. Only one generator samples quota |
+| C | Replicas are balanced by their load over 30 minutes |
+| D | The interval may reach 30 ms. A gateway no longer counts a long queue as round trip, and followers go to the background thread sooner |
+| E | A saturated node gets replicas moved at once. This is 8b3867a4 with the changes of 949f7575, 148eaf44 and 5692702e |
+| F | 41975ccf, with E's generators |
+
+### Six 8-vCPU nodes per site
+
+The last run used 216 connections and 6,000 instruments, and the others 9,400 and 60,000. Peer packets are the mean per node.
+
+| Seconds | Build | Orders/s | Overloaded | No outcome | p50 | p99 | Probe p50 | Probe p99 | Unplanned elections | Peer packets/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 30 | A | 150,000 | 2,481 | 1 | 66 | 392 | 8.4 | 68 | 0 | 27,300 |
+| 20 | B | 150,000 | 0 | 0 | 43 | 123 | 6.1 | 32 | 0 | 17,900 |
+| 20 | C, unpinned | 150,000 | 0 | 0 | 35 | 118 | 5.7 | 27 | 0 | 19,300 |
+| 20 | D | 150,000 | 0 | 0 | 34 | 82 | 5.4 | 25 | 0 | 19,300 |
+| 60 | E (1) | 150,000 | 0 | 2 | 28 | 58 | 3.8 | 20 | 0 | 20,800 |
+| 60 | E (2) | 150,000 | 0 | 1 | 24 | 76 | 4.3 | 20 | 0 | 23,500 |
+| 60 | F | 150,000 | 0 | 1 | 28 | 84 | 4.6 | 22 | 0 | 21,900 |
+| 10 | F | 1,070,000 | 2,073,006 | 15 | 57 | 815 | 8.4 | 41 | 0 | 18,600 |
+
+1. Five of the twelve generators missed the start time, so the real rate was 87,000 orders/s.
+2. All twelve sent their load, but the script's own time limit ended three during their check. The row covers the other nine.
+
+**The loops were idle while the network was full.** In A they were 26 to 43% busy on the node examined, so nothing was deferred,
+and a node made 21,000 writes/s to clients for 11,700 requests. The tunnels took 1.6 cores per VM and dropped packets. B cut those
+writes to 12,200 and the packets to peers by a third, and the drops ended. Its parts were not measured apart.
+
+**Other tenants decide the worst site.** In B and C, site c had a p99 of about 120 ms and the others 46 to 90. Three of its VMs lost
+0.5 to 1.5 vCPUs to their hosts, and we replaced those three before D. The step from 118 to 82 ms is probably due to that. In the
+three 60 s runs the mean loss per node was 0.11 to 0.25 vCPUs, and the worst node's 0.7 to 0.9.
+
+**Pinned loops did not starve the tunnel.** It used 1.5 to 1.6 cores with and without pinning, and over 3 vCPUs were idle on
+average. Sites a and b had a p99 of 46 to 64 ms unpinned (C), and 68 to 75 pinned (D). That is one run each, within the spread of
+the later pinned runs, so the default stayed.
+
+**1,500,000 requests/s is still missed.** 14% were refused. At each site the busiest shard loop was 93 to 98% busy, and most others
+40 to 70%. Loops were spinning, 1.2 vCPUs per node were idle, and no packet was dropped.
+
+### The curve, on 2-vCPU nodes
+
+| Nodes per site | Build | Orders/s | Overloaded | No outcome | p50 | p99 | Probe p50 | Probe p99 | Unplanned elections | Peer packets/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | A | 50,000 | 28,873 | 0 | 79 | 578 | 2.6 | 28 | 0 | 1,700 |
+| 3 | B | 35,000 | 0 | 0 | 56 | 142 | 2.5 | 22 | 0 | 2,300 |
+| 3 | B | 45,000 | 0 | 0 | 62 | 216 | 2.9 | 25 | 0 | 2,200 |
+| 3 | D | 45,000 | 0 | 0 | 74 | 179 | 2.4 | 26 | 0 | 2,000 |
+| 3 | D | 55,000 | 0 | 0 | 70 | 249 | 2.3 | 22 | 0 | 1,900 |
+| 3 | D | 65,000 | 147,572 | 0 | 93 | 526 | 2.7 | 26 | 1 | 1,700 |
+| 3 | E | 30,000 | 0 | 0 | 46 | 143 | 2.1 | 24 | 0 | 2,500 |
+| 3 | E | 50,000 | 1,088 | 0 | 65 | 198 | 2.3 | 23 | 0 | 1,900 |
+| 3 | E | 55,000 | 31,489 | 0 | 80 | 536 | 2.2 | 23 | 1 | 1,800 |
+| 3 | E | 60,000 | 47,286 | 0 | 117 | 469 | 2.0 | 24 | 1 | 1,500 |
+| 3 | E | 55,000 | 608 | 0 | 77 | 204 | 2.0 | 23 | 1 | 1,900 |
+| 3 | E | 45,000 | 0 | 0 | 66 | 145 | 2.1 | 23 | 1 | 2,100 |
+| 3 | E | 45,000 | 0 | 0 | 60 | 174 | 2.1 | 22 | 0 | 2,100 |
+| 3 | E | 50,000 | 6,136 | 0 | 66 | 327 | 2.4 | 22 | 0 | 1,900 |
+| 3 | E | 45,000 | 0 | 0 | 57 | 132 | 2.1 | 21 | 0 | 2,300 |
+| 6 | A | 75,000 | 182,676 | 0 | 74 | 617 | 3.3 | 31 | 0 | 3,400 |
+| 6 | B | 55,000 | 0 | 0 | 44 | 118 | 2.3 | 24 | 1 | 3,300 |
+| 6 | B | 70,000 | 0 | 0 | 52 | 116 | 2.4 | 24 | 0 | 3,100 |
+| 6 | D | 70,000 | 33,687 | 0 | 60 | 434 | 2.1 | 25 | 1 | 3,000 |
+| 6 | D | 85,000 | 44,800 | 0 | 68 | 310 | 2.3 | 24 | 0 | 2,800 |
+| 6 | D | 100,000 | 206,022 | 0 | 73 | 565 | 2.4 | 26 | 2 | 2,700 |
+| 6 | E | 60,000 | 0 | 0 | 46 | 130 | 2.0 | 24 | 2 | 3,500 |
+| 6 | E | 75,000 | 0 | 0 | 47 | 114 | 2.0 | 24 | 0 | 3,500 |
+| 6 | E | 85,000 | 2,200 | 0 | 57 | 270 | 2.3 | 25 | 0 | 3,100 |
+| 6 | E | 95,000 | 19,321 | 0 | 67 | 292 | 2.1 | 25 | 2 | 2,800 |
+| 6 | E | 85,000 | 0 | 0 | 61 | 130 | 2.1 | 24 | 0 | 2,900 |
+| 6 | E | 75,000 | 0 | 0 | 57 | 195 | 2.1 | 24 | 0 | 3,000 |
+| 6 | E | 75,000 | 0 | 0 | 60 | 145 | 2.3 | 24 | 0 | 3,100 |
+| 6 | E | 80,000 | 7,121 | 2 | 65 | 261 | 2.5 | 26 | 0 | 3,100 |
+| 12 | A | 115,000 | 261,314 | 0 | 79 | 729 | 3.2 | 34 | 0 | 5,400 |
+| 12 | B | 85,000 | 544 | 0 | 53 | 253 | 2.3 | 24 | 0 | 4,000 |
+| 12 | B | 105,000 | 0 | 0 | 59 | 185 | 2.3 | 26 | 0 | 4,300 |
+| 12 | D | 105,000 | 50,511 | 0 | 59 | 431 | 2.5 | 24 | 0 | 3,700 |
+| 12 | D | 130,000 | 108,957 | 0 | 59 | 535 | 2.5 | 24 | 0 | 3,500 |
+| 12 | D | 155,000 | 293,507 | 2 | 76 | 575 | 2.6 | 26 | 0 | 3,400 |
+| 12 | E (3) | 100,000 | 38,107 | 1 | 56 | 504 | 2.2 | 22 | 1 | 3,800 |
+| 12 | E | 115,000 | 0 | 0 | 54 | 146 | 2.3 | 24 | 0 | 3,800 |
+| 12 | E | 130,000 | 49,019 | 1 | 67 | 431 | 2.3 | 24 | 0 | 3,700 |
+| 12 | E | 145,000 | 8,851 | 0 | 65 | 308 | 2.6 | 26 | 0 | 3,500 |
+| 12 | E | 115,000 | 0 | 1 | 52 | 133 | 2.4 | 24 | 0 | 3,900 |
+| 12 | E | 115,000 | 0 | 0 | 54 | 121 | 2.3 | 23 | 0 | 3,800 |
+| 12 | E | 122,000 | 0 | 2 | 58 | 132 | 2.6 | 24 | 0 | 3,600 |
+
+3. The open came before the last nodes had warmed up, and one of the nine generators sent nothing.
+
+Six earlier attempts sent no load, because their start times came before the end of the set-up.
+
+**Wrong guess: that replicas should never move during an open.** A and B copied replicas within seconds of the open, on nodes with
+time to spare. C and D stopped that, but then the small nodes refused rates that B had sustained: 70,000 on six nodes and 105,000
+on twelve. Those two runs were also their clusters' first, but the next higher rates failed as well. E waits unless a node is
+saturated, and keeps the layout through a pause. A new cluster's first open at its limit can therefore still refuse orders.
+
+**Packets to peers still grow, by about half from 3 to 12 nodes.** At about 10,000 orders/s for each node of a site, a node sent 2,500,
+3,500 and 3,800 a second, to 2, 5 and 11 peers in its site. An almost idle node sends 700, 950 and 1,300, which is not paced. The
+rest probably comes from the three nodes being busier, since a slow commit lengthens the interval. Longer intervals were not tried.
+
+**Cancels without an outcome.** Every request in that column is a cancel that was answered `OUTCOME_UNKNOWN`. The likely cause is a
+posting that sold out just before its cancel, when the shard no longer remembered its request id. This was not traced.
