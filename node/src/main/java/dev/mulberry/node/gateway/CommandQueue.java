@@ -97,7 +97,9 @@ final class CommandQueue {
     /** Takes ownership of {@code command}, and returns false if it is held. */
     boolean addCommand(PendingCommand command) {
         ReportStream stream = command.getSession().getStream(shardId);
-        boolean started = !command.getSession().isStreamStarting(shardId);
+        // The stream of a closed session never starts.
+        boolean started = !command.getSession().isStreamStarting(shardId)
+                || (command.cancel && command.getSession().isClosed());
         if (started && command.streamPosition == PendingCommand.UNKNOWN_POSITION) {
             command.streamPosition = stream.delivered.get(context.getNode().getSite());
         }
@@ -208,6 +210,10 @@ final class CommandQueue {
         if (held.isEmpty() || !progress.getCursor().reachesAnyOf(heldThreshold)) {
             return;
         }
+        scanHeldCommands();
+    }
+
+    private void scanHeldCommands() {
         heldThreshold.setAll(_ -> Long.MAX_VALUE);
         for (int remainingCount = held.size(); remainingCount > 0; remainingCount--) {
             addCommand(held.remove());
@@ -227,6 +233,7 @@ final class CommandQueue {
         nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
         overdueCancels.beginScan(partlyCutOff);
         expireFrom(held, nowNanos);
+        scanHeldCommands();
         expireFrom(released, nowNanos);
         if (throttled.getSize() > 0) {
             throttled.visitCommands(commands -> expireOldest(commands, nowNanos));

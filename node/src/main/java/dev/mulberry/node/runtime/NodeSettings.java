@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param bufferScale divides the size of buffers, blocks and tables; 1 in production. The simulator uses a large power
  *     of two, so that a node starts quickly and a short run reaches every limit
  * @param historyRetention how long events stay in the history before they are archived; zero keeps them all
- * @param backgroundApply whether followers apply their entries on a background thread of each shard loop. That frees two
- *     thirds of the loop's engine time, but needs a spare core for every two loops; see journal/deferred-apply.md
+ * @param backgroundApply whether a background thread applies the followers' entries for which a shard loop has no idle
+ *     time; see journal/pacing.md
  * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens the
  *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
  *     on for dedicated machines. See journal/failure-detection.md

@@ -112,6 +112,18 @@ class FairnessTest extends VenueFixture {
     }
 
     @Test
+    void aCancelRunsAlthoughItsSessionClosedBeforeItsStreamStarted() {
+        assertThat(leader.getEngine().getPostingCount()).isOne();
+        FakeClient second =
+                venue.openConnection("a2").logOn("dealer-1", FakeVenue.SECRET).subscribe(0, false);
+        second.cancel(2, 0, 1);
+        second.disconnect();
+        venue.runMillis(1000);
+
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+    }
+
+    @Test
     void deepBookSubscriptionsShareTheLeadersBudgetWithAnotherAccountsRead() {
         int levelCount = 500;
         for (int level = 1; level < levelCount; level++) {

@@ -140,8 +140,6 @@ final class ConfigurationReader {
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,
                 section.getInt("log_mib", 1024, 64, 1 << 20),
-                // Saves a thread wake-up per commit. Off because a file time update can make the loop wait for the
-                // disk; turn it on where CPU is scarce and the volume has lazytime. See journal/log-io-uring.md.
                 section.getBoolean("log_io_uring", true),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),

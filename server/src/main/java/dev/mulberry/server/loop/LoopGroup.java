@@ -71,7 +71,7 @@ public final class LoopGroup {
     }
 
     /**
-     * Makes each loop start at most one iteration per {@code interval}. At 300,000 orders/s on one site, 450 µs save a third of
+     * Makes each loop start at most one iteration per {@code interval}. At 300,000 orders/s on one site, 450 µs saved unpaced loops a third of
      * the CPU and over half of the packets. It is off by default because it adds three intervals to the median latency; use it
      * where CPU or packets are scarce. See journal/one-site-throughput.md.
      */
