@@ -343,3 +343,59 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
 - Not audited: JSONL exports and `--through`, an operator's drop copy, `node attest`, NTP servers, the upgrade of a FIX gateway, clients of 0.3.0,
   and priority among waiting orders or over the postings that the check exempts.
 - Seed 60's failure on 0.1.0 stays unexplained.
+
+## The audit of 0.5.0
+
+A sixth reviewer listed the meaning of every reason and final report ([docs/guarantees.md](../docs/guarantees.md#reasons-and-final-reports)). Seven
+rules were added for those that nothing checked: `SOLD_OUT`, `NO_LOCAL_QUOTA`, the other refusals, the fields of an order's reports, cut-offs,
+sold-out postings and the acceptance of a mass cancel. An early pass ran 60,400 simulator seeds on four commits, and 31 audits on virtual machines.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A replacement site's first event could be a target check. A later replacement imported it as the predecessor's last, and reported a cut-off that was one too high | 1 of 20,400 seeds; 4 of 64 shards began so in a real run | The first event is `IMPORTED` |
+| A site filled a posting after accepting its mass cancel, if it then logged the repeat of an older one | 7 of 40,000 seeds | Each recent mass cancel keeps its own limit |
+| A withdrawal that a joining site had deferred ran as a mass cancel of its instrument | 3 of 20,400 seeds | It counts as a repeat |
+| A sold-out posting could be increased, because its close waited for the work budget. A FIX dealer got fills after `Filled` | Most runs with `fix` | The amend closes it first |
+| At the peak, the hot shard cancelled 40 postings/s after a mass cancel or disconnection, while the other sites kept filling the latter's | `CANCEL_PENDING` 2.2 s late before any fault, and 11 s later on | Sweeps have their own part of each entry |
+| An idle cluster refused an order that it could fill; a resting order stopped asking for quota; a withdrawn posting hid its price level from price protection | 1 seed in 300; 1 seed; 1 seed | See [price-protection.md](price-protection.md) |
+FAULTS_OF_REPAIR
+
+### False alarms, and the checker's changes
+
+Each was traced in the exported history, or in the FIX messages, before the checker changed. The reviewer made these changes, and nobody else has checked them.
+
+| Alarm | Cause | Change |
+|---|---|---|
+| Up to 888,360 fills out of priority | A mass cancel or disconnection now stops a posting before any event names it | The [tolerance](../docs/guarantees.md#tolerances) covers both. In return, a posting that was passed over may never fill there again |
+| 32 fills after a mass cancel | The site had logged a late copy, and rightly spared a posting that followed the original | A mass cancel dates from its first copy |
+| A cancel said that its target never ran | A FIX order of another account had the same request id | Only the recorder's accounts count |
+| FIX orders without an answer | A cancel or replace overtook the order, and the answer carries its ClOrdID | That answer counts |
+| A status lacked a report during an upgrade | 0.4.0 reports the same event as `UNKNOWN_TARGET` instead of `OUTCOME_UNKNOWN` | Both count as one |
+
+The recorder of 0.4.0, which the upgrade run uses, was given the tolerance for disconnections and the equivalents of the last two changes.
+
+### Changed fault tests and checkers
+
+| Change | As strict? |
+|---|---|
+| 4ac14bc: the priority rule lets a site pass over a posting 1 s before another site's cancel | **It was weaker:** it also excused passing over a posting that the site then filled. That is now a violation. The second stays, and the manual states it |
+| `WithdrawalChecker` spares what is stamped over 1 s after a mass cancel | Yes, against the documented rule, which the first version had not applied. The limit is a real gap: such a posting survives even if the mass cancel commits later |
+| `LotSizeChecker` stopped at the first fence | LOT_VERDICT |
+| `RandomVenueTest` need not reach `FRONTIER_MARKER` or `MASS_CANCEL_ACCEPTED` | Yes. Only a node requests the first, which `StableHistoryScenarioTest` covers, and `Rules3MassCancelTest` covers the second |
+| `RequestChecker` lost its mass cancel rule; `SessionChecker` ignores a posting's fills when its repeat is refused | Yes. `WithdrawalChecker` demands more, and such a fill answers no copy of the request |
+| `NodeLifecycleTest` cuts a node's power instead of killing it; `SiteLossTest` turns price protection off; a FIX test's superseding amend has a nearby id; a second FIX Logon is refused | Yes. Each follows a documented change of behaviour |
+| `ReplicationScenarioTest` waits for a handover instead of 2 ms | Yes for readiness, which it still demands at once. It no longer bounds the handover's time |
+| `AccessControlTest` mutates only feed messages, for seven seeds instead of two | **Narrower:** the other messages between a gateway and a leader are no longer mutated there |
+| Tests of 0.1.0's event batches and report filter, of spinning loops and of the QuickFIX/J session were deleted | Their code is gone. The new session layer has tests for garbled input, gaps and silence |
+
+### Assumptions
+
+These were compared with the reviewer's knowledge of FIX 4.4 and Linux, not with the documents themselves. No code uses io_uring.
+
+| Assumption | Result |
+|---|---|
+| FIX logon, gaps, resends, sequence resets, rejects and logout | No deviation found |
+| A second thread's sends keep a connection's order, and its descriptor stays open for them | Holds |
+| `/proc/softirqs` has one column per possible CPU; timer slack is per thread | Holds |
+| Background threads could run under `SCHED_IDLE` | Advised against: such a thread must run to notice that its work is overdue. They keep their nice value |
+| A witness knows all that its replica acknowledged; rules version 4 begins only after every live node reports it; the memory limits admit every cancel that stops something | No counterexample found by reading |
