@@ -1,6 +1,7 @@
 package dev.mulberry.audit;
 
 import dev.mulberry.audit.record.Incidents.Isolation;
+import dev.mulberry.audit.record.Incidents.Upgrade;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.ServerProcess;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RULES_NEGOTIATION_TIMEOUT = Duration.ofSeconds(3);
     private static final List<Long> CLOCK_OFFSETS_MILLIS = List.of(2000L, 2000L, -2000L, 800L, -800L, 3_600_000L);
     private static final List<String> LINKS = List.of("a-b", "a-c", "b-c", "a>b", "b>c", "c>a");
 
@@ -69,14 +71,16 @@ final class FaultInjector {
     }
 
     /** Restarts one whole site after another, as an upgrade does, with load before, between and after them. */
-    void restartSites(Duration duration) throws InterruptedException {
+    Upgrade restartSites(Duration duration) throws InterruptedException {
         Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
         for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
             Thread.sleep(interval);
             listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
             startNodes(listNodes(site));
         }
+        Upgrade upgrade = new Upgrade(Observation.readWallNanos() + RULES_NEGOTIATION_TIMEOUT.toNanos());
         Thread.sleep(interval);
+        return upgrade;
     }
 
     /**

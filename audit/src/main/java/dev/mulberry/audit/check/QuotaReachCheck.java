@@ -2,6 +2,7 @@ package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.client.model.Order;
@@ -46,6 +47,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     private final int site;
     private final Findings findings;
     private final LinkHealth linkHealth;
+    private final long upgradeEndWallNanos;
     private final Map<RequestName, Long> cancelTimestamps = new HashMap<>();
     private final Map<RequestName, Holding> holdings = new HashMap<>();
     private final Map<BookSide, NavigableSet<Holding>> books = new HashMap<>();
@@ -78,6 +80,10 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         this.site = site;
         this.findings = findings;
         linkHealth = new LinkHealth(site);
+        upgradeEndWallNanos = record.incidents().upgrades().stream()
+                .mapToLong(Incidents.Upgrade::endWallNanos)
+                .max()
+                .orElse(0);
         for (ShardRecord.SessionLog session : record.sessions()) {
             for (Observation observation : session.observations()) {
                 if (observation instanceof Observation.Sent sent
@@ -228,6 +234,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         boolean isHalted = haltedInstrumentIds.contains(side.instrumentId())
                 || haltedInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
         return linkHealth.isHealthy()
+                        && event.wallNanos() > upgradeEndWallNanos
                         && !isHalted
                         && !book.isEmpty()
                         && book.first().rank() <= computeRank(side, order.price())

@@ -5,7 +5,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The faults and operator commands that change what a rule demands. Any thread may add to the lists during the run. */
 public record Incidents(
-        List<Retirement> retirements, List<Isolation> isolations, List<Halt> halts, List<Limit> limits) {
+        List<Retirement> retirements,
+        List<Isolation> isolations,
+        List<Halt> halts,
+        List<Limit> limits,
+        List<Upgrade> upgrades) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
 
@@ -18,8 +22,12 @@ public record Incidents(
     /** The limits that an account had throughout the run. Such an account trades in one shard. */
     public record Limit(int accountId, long maxQuantity, long maxRequestsPerSecond) {}
 
+    /** Until {@code endWallNanos}, the sites could match by the rules of the previous release. */
+    public record Upgrade(long endWallNanos) {}
+
     public Incidents() {
         this(
+                new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),

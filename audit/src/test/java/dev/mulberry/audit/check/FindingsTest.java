@@ -317,6 +317,28 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
     }
 
+    @Test
+    void demandsPriceProtectionOnlyAfterAnUpgradeHasEnded() {
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+        getCorruption(Rule.PRICE_IS_PROTECTED).run();
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.PRICE_IS_PROTECTED);
+
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void acceptsFillOfPassedOverPostingAfterRetirement() {
+        builder.shareOfSiteA = 5;
+        Post first = builder.addPosting(SITE_A, 5);
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.addEventWithoutReport(SITE_A, "SITE_RETIRED", 0, 0, 0);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
+        builder.answerCancel(SITE_B, builder.sendCancel(SITE_B, first), ReportType.CANCELLED, 1);
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();
