@@ -348,7 +348,7 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
 
 A sixth reviewer listed the meaning of every reason and final report ([docs/guarantees.md](../docs/guarantees.md#reasons-and-final-reports)). Seven
 rules were added for those that nothing checked: `SOLD_OUT`, `NO_LOCAL_QUOTA`, the other refusals, the fields of an order's reports, cut-offs,
-sold-out postings and the acceptance of a mass cancel. An early pass ran 60,400 simulator seeds on four commits, and 31 audits on virtual machines.
+sold-out postings and the acceptance of a mass cancel. An early pass ran about 60,000 simulator seeds on four commits, and 31 audits on virtual machines.
 
 | Fault | Evidence | Fix |
 |---|---|---|
@@ -358,7 +358,11 @@ sold-out postings and the acceptance of a mass cancel. An early pass ran 60,400 
 | A sold-out posting could be increased, because its close waited for the work budget. A FIX dealer got fills after `Filled` | Most runs with `fix` | The amend closes it first |
 | At the peak, the hot shard cancelled 40 postings/s after a mass cancel or disconnection, while the other sites kept filling the latter's | `CANCEL_PENDING` 2.2 s late before any fault, and 11 s later on | Sweeps have their own part of each entry |
 | An idle cluster refused an order that it could fill; a resting order stopped asking for quota; a withdrawn posting hid its price level from price protection | 1 seed in 300; 1 seed; 1 seed | See [price-protection.md](price-protection.md) |
-FAULTS_OF_REPAIR
+| A shard elected no leader after a replica's uncommitted removal was lost with another's disk | 1 seed | The replica restarts its survey |
+| An event subscription stored a token beyond a retired site's cut-off, which no site then accepted | 2 seeds | The page's own frontier limits the token |
+| A node stopped when a history read followed the removal of its replica | 1 seed | The read is refused |
+| Mass cancels ended as `OUTCOME_UNKNOWN` when their session closed, a minute after they were sent | 8 of 919, in one run | The repeat of an accepted one ends silently. That these were such repeats is inferred, and the fix would also hide one that is never answered |
+| A gateway held a closed session's cancels for good if its stream had not started, and so refused all orders of an idle shard | Seed 1452 of 20,000, in the final pass | They run at the next expiry scan |
 
 ### False alarms, and the checker's changes
 
@@ -371,8 +375,11 @@ Each was traced in the exported history, or in the FIX messages, before the chec
 | A cancel said that its target never ran | A FIX order of another account had the same request id | Only the recorder's accounts count |
 | FIX orders without an answer | A cancel or replace overtook the order, and the answer carries its ClOrdID | That answer counts |
 | A status lacked a report during an upgrade | 0.4.0 reports the same event as `UNKNOWN_TARGET` instead of `OUTCOME_UNKNOWN` | Both count as one |
+| 3 fills beyond their price protection during an upgrade | It starts with rules version 4 | The rule starts 3 s after the upgrade |
+| 400 fills of a posting that had been passed over | A retirement revokes the cancels that overtook their log | The new demand ends at a retirement |
+| 20 oversells by void fills | The lost home had executed a forwarded increase, whose report nobody received. Its restarted nodes showed `AMENDED` just before those fills. Only the one printed posting was traced | Void fills may use such an increase. No run has used this change |
 
-The recorder of 0.4.0, which the upgrade run uses, was given the tolerance for disconnections and the equivalents of the last two changes.
+The recorder of 0.4.0, which the upgrade run uses, was given equivalents of the first, fourth and fifth changes.
 
 ### Changed fault tests and checkers
 
@@ -380,7 +387,7 @@ The recorder of 0.4.0, which the upgrade run uses, was given the tolerance for d
 |---|---|
 | 4ac14bc: the priority rule lets a site pass over a posting 1 s before another site's cancel | **It was weaker:** it also excused passing over a posting that the site then filled. That is now a violation. The second stays, and the manual states it |
 | `WithdrawalChecker` spares what is stamped over 1 s after a mass cancel | Yes, against the documented rule, which the first version had not applied. The limit is a real gap: such a posting survives even if the mass cancel commits later |
-| `LotSizeChecker` stopped at the first fence | LOT_VERDICT |
+| `LotSizeChecker` stopped at the first fence | **It was much weaker.** It now exempts only what a reclaimed reserve can reach. The odd lots themselves remain, as a stated limit |
 | `RandomVenueTest` need not reach `FRONTIER_MARKER` or `MASS_CANCEL_ACCEPTED` | Yes. Only a node requests the first, which `StableHistoryScenarioTest` covers, and `Rules3MassCancelTest` covers the second |
 | `RequestChecker` lost its mass cancel rule; `SessionChecker` ignores a posting's fills when its repeat is refused | Yes. `WithdrawalChecker` demands more, and such a fill answers no copy of the request |
 | `NodeLifecycleTest` cuts a node's power instead of killing it; `SiteLossTest` turns price protection off; a FIX test's superseding amend has a nearby id; a second FIX Logon is refused | Yes. Each follows a documented change of behaviour |
@@ -390,12 +397,37 @@ The recorder of 0.4.0, which the upgrade run uses, was given the tolerance for d
 
 ### Assumptions
 
-These were compared with the reviewer's knowledge of FIX 4.4 and Linux, not with the documents themselves. No code uses io_uring.
+Only io_uring was compared with a document, the kernel's header. For the rest, the reviewer relied on knowledge of FIX 4.4 and Linux.
 
 | Assumption | Result |
 |---|---|
+| The offsets and constants of io_uring, and the meaning of `IORING_SETUP_COOP_TASKRUN` | They match `linux/io_uring.h`. The virtual machines' power loss keeps direct writes, so it does not test that path's flush |
 | FIX logon, gaps, resends, sequence resets, rejects and logout | No deviation found |
 | A second thread's sends keep a connection's order, and its descriptor stays open for them | Holds |
 | `/proc/softirqs` has one column per possible CPU; timer slack is per thread | Holds |
 | Background threads could run under `SCHED_IDLE` | Advised against: such a thread must run to notice that its work is overdue. They keep their nice value |
 | A witness knows all that its replica acknowledged; rules version 4 begins only after every live node reports it; the memory limits admit every cancel that stops something | No counterexample found by reading |
+
+### The final pass
+
+[docs/testing.md](../docs/testing.md#results) has the results. On 166151da, seed 1452 failed, and so did both upgrades, with false alarms of the kinds above.
+The ten-minute cut and the six other audits on one machine passed. Everything but the planted bugs and the peak without io_uring was then repeated
+with the fix of 6fe7f934. **No run at the peak passed,** and neither did the repeated cut or the repeated run with groups of five.
+
+| Run at the peak | Requests/s sent | Longest cancel delay | Violations of priority, local share and `SOLD_OUT` | Traced to |
+|---|---|---|---|---|
+| 166151da | 131,000 | 1.3 s | 400; 0; 0 | The retirement |
+| 166151da, without io_uring | 131,000 | 4.0 s | 11,159; 1,661; 1,013 | Not traced |
+| 6fe7f934 | 136,000 | 2.3 s | 6,330; 759; 16, and the 20 oversell alarms | A late cancel-on-disconnect, for three postings |
+| 6fe7f934, with the retirement's tolerance | 132,000 | 1.2 s | 10,050; 552; 467 | Not traced |
+
+| Checks in the last of these, with no violation | Count |
+|---|---|
+| 1: posting states within their quantity; reasons of final cancels; reasons of refusals | 4,818,604; 387,193; 662,769 |
+| 2: reports in the final history; confirmed fill reports of the lost site kept | 19,120,400; 3,082,452 |
+| 3: events identical at both survivors | 13,178,500 |
+| 4: cancels, none refused; fills checked against mass cancels | 302,181; 1,513,985 |
+| 5: events within the clock bound | 10,440,544 |
+
+Each retirement was ordered under load, but only the first completed before the load ended. Not audited: the peak on one host, a ten-minute cut at
+the peak, full disks, NTP servers, witness recovery on real processes, the upgrade of a FIX gateway, and FIX market data.

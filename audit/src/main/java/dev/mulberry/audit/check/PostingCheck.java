@@ -7,8 +7,10 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -53,9 +55,20 @@ final class PostingCheck {
                     Objects.requireNonNull(checksById.get(amend.targetRequestId())).voidIssuedQuantity +=
                             amend.quantity();
                 }
+            } else if (trace.getRequest() instanceof Amend amend && wasPendingButNotAmended(trace)) {
+                PostingCheck check = Objects.requireNonNull(checksById.get(amend.targetRequestId()));
+                int home = check.posting.getFirstCopy().site();
+                check.voidIssuedQuantity += shard.wasRetired(home) ? amend.quantity() : 0;
             }
         }
         checksById.values().forEach(check -> check.checkPosting(tracesById));
+    }
+
+    private static boolean wasPendingButNotAmended(RequestTrace amend) {
+        List<ReportType> types = amend.getAnswers().stream()
+                .map(answer -> answer.report().type())
+                .toList();
+        return types.contains(ReportType.AMEND_PENDING) && !types.contains(ReportType.AMENDED);
     }
 
     private void checkPosting(Map<Long, RequestTrace> tracesById) {

@@ -339,6 +339,25 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsVoidFillBeyondPostingOnlyAfterIncreaseWasForwardedToLostHome(boolean forwarded) {
+        Post post = builder.addPosting(SITE_C, 10);
+        if (forwarded) {
+            Amend amend = builder.sendRequest(builder.dealer, SITE_A, Amend.ofQuantity(++builder.nowNanos, post, 12));
+            builder.addDealerReport(
+                    SITE_A,
+                    ReportType.AMEND_PENDING,
+                    amend.requestId(),
+                    post.requestId(),
+                    12,
+                    Protocol.UNKNOWN_QUANTITY);
+        }
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 12), post));
+
+        assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!forwarded);
+    }
+
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
     private Runnable getCorruption(Rule rule) {
         List<Observation> traderLog = builder.trader.observations();

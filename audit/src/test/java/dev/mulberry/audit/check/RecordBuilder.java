@@ -248,7 +248,8 @@ final class RecordBuilder {
     }
 
     void addDealerReport(int site, ReportType type, long requestId, long targetId, long quantity, long filledQuantity) {
-        boolean terminal = type != ReportType.CANCEL_PENDING && type != ReportType.IN_DOUBT;
+        boolean terminal =
+                type != ReportType.CANCEL_PENDING && type != ReportType.AMEND_PENDING && type != ReportType.IN_DOUBT;
         Report report = new Report(
                 allocateEventId(site),
                 ++nowNanos + timestampOffsetNanos,
