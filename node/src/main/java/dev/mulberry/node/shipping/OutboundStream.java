@@ -25,7 +25,7 @@ final class OutboundStream {
     private final SiteLink link;
     private final int origin;
     private final int maxBatchBytes;
-    private final int pageBytes;
+    private final int maxPageBytes;
     private final HistoryEvent event = new HistoryEvent();
     private final LongAdder historyReadCounter;
     private final LongAdder failedReadCounter;
@@ -44,7 +44,7 @@ final class OutboundStream {
         this.origin = origin;
         NodeContext node = shard.getNodeContext();
         maxBatchBytes = node.getSettings().scaleSize(32 << 10, 256);
-        pageBytes = node.getSettings().scaleSize(64 << 10, 2048);
+        maxPageBytes = node.getSettings().scaleSize(256 << 10, 2048);
         historyReadCounter = node.getCounters().getCounter("shipping_history_reads");
         failedReadCounter = node.getCounters().getCounter("shipping_failed_history_reads");
     }
@@ -81,6 +81,8 @@ final class OutboundStream {
             long fromIndex = nextIndex;
             isReading = true;
             historyReadCounter.increment();
+            // Sending a page is one step of the loop, which a busy node keeps short.
+            int pageBytes = shard.getLoopContext().getLoadPressure() > 0 ? maxPageBytes / 4 : maxPageBytes;
             long archivedIndex = log.getStartPosition().index();
             Consumer<HistoryPage> callback = page -> sendPage(fromIndex, page);
             if (fromIndex <= archivedIndex) {
