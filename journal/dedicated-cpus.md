@@ -1,5 +1,7 @@
 # Loops spin on CPUs of their own
 
+Since 0.5.0 a node assigns its CPUs by itself, and spins only while it is busy; see [pacing.md](pacing.md).
+
 ## Problem
 
 With blocking loops, nine nodes and the generator on an otherwise idle 32-vCPU VM had a fill p99 of 30 to 130 ms at

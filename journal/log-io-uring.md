@@ -33,6 +33,8 @@ These are single runs on a busy 32-vCPU virtual machine, with Linux 7.3 and ext4
   write. They used 0.2 cores in 11,700 activations per second while three nodes handled 5,000 orders/s. That time is
   not charged to the nodes, so a comparison must use the whole host's CPU time.
 
+It is the default, because it had the lower p99 and p99.9 in both pairs of runs at the peak ([pacing.md](pacing.md)).
+
 ## Limit
 
 The modification time is updated inside the submission. A file system with a journal can wait there for the disk, so a hung

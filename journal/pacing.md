@@ -77,6 +77,15 @@ A restarted node's state transfer was unpaced too. After a kill and restart, spa
 60 s, seeds 101 to 103, alternately: a p99 of 33, 23 and 113 ms for 0.4.0 with assigned CPUs, and of 11.9, 7.3 and 17.8 ms for 166151da.
 The shard loops are still up to 95% busy, and applying entries takes about 7 cores.
 
+Two 15 s runs of 6fe7f934 gave 50† and 9.8 ms. The baseline, cbd09f9, ran only once, with the 60 s cut: a p50 of 56 and a p99 of 622 ms.
+Three other runs of that comparison were skipped, because the host withheld 1.7 to 2.9 cores before they began.
+
+Below the peak, an earlier build gave 3.8 ms at 75,000 orders/s, and 4.9 ms at 110,000 (5.6 with proposals 400 µs apart). The final build
+gave 12 and 15 ms on the other VM, whose loops took about twice as long per iteration at the time. A regression is not ruled out.
+
+Backlog pages of 64 KiB on every node failed `CatchUpTest`: a site that had fallen behind could not close the gap. Only a busy node uses
+them now, and no test covers that gap under load pressure.
+
 ## Not built
 
 - **A few Raft groups for 64 shards.** Raft is 8% of a shard loop in a profile, and applying is 58%. The change needs a format migration.
