@@ -83,6 +83,8 @@ Three other runs of that comparison were skipped, because the host withheld 1.7 
 Below the peak, an earlier build gave 3.8 ms at 75,000 orders/s, and 4.9 ms at 110,000 (5.6 with proposals 400 µs apart). The final build
 gave 12 and 15 ms on the other VM, whose loops took about twice as long per iteration at the time. A regression is not ruled out.
 
+Half an hour later, f5124868 gave 5.7 ms at 75,000 orders/s on that VM, and 3.25 ms in the demo.
+
 Backlog pages of 64 KiB on every node failed `CatchUpTest`: a site that had fallen behind could not close the gap. Only a busy node uses
 them now, and no test covers that gap under load pressure.
 
