@@ -72,8 +72,27 @@ class SiteLossTest extends ThreeSiteFixture {
         assertThat(b.findLastAnswer(3).get(EventField.REMAINING_QUANTITY)).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void earlyCancelThatWasLostWithItsSiteStillEndsThePosting(boolean stamping) {
+        offerEverywhere(a, 90);
+        venue.setIsolated(c.site, true);
+        b.stamping = stamping;
+        b.commit(b.commands.writeEarlyCancel(DEALER, 2, INSTRUMENT, 1));
+        b.commit(b.commands.writeEarlyCancel(DEALER, 2, INSTRUMENT, 1));
+        b.restartFromSnapshot();
+        b.stamping = true;
+
+        retireSite(c, a);
+
+        assertThat(b.buyLocally(3, 30)).isZero();
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.CANCEL_PENDING, EventType.CANCELLED);
+        assertThat(a.engine.getPostingCount()).isZero();
+    }
+
     @Test
-    void earlyCancelThatWasLostWithItsSiteStrandsNoQuota() {
+    void earlyCancelThatWasLostWithItsSiteStrandsNoQuotaUnderRulesVersion3() {
+        venue.getSites().forEach(site -> site.rulesVersion = 3);
         offerEverywhere(a, 90);
         venue.setIsolated(2, true);
         b.commit(b.commands.writeEarlyCancel(DEALER, 2, INSTRUMENT, 1));

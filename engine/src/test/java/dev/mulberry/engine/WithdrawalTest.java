@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Reason;
@@ -196,6 +197,40 @@ class WithdrawalTest extends ThreeSiteFixture {
         advancePastRemoteCancelTimeout();
 
         assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void disconnectionStopsOtherSitesBeforeTheSweepAndOutlivesItsSite() {
+        postOffers(a, LARGE_ROW_COUNT);
+        venue.advancePastTimeouts();
+        a.commit(a.commands.writeMassCancel(DEALER, MassCancels.UNSOLICITED, ALL_INSTRUMENTS));
+        b.importFrom(a);
+        venue.setIsolated(a.site, true);
+        assertThat(b.findEvents(EventType.CANCEL_PENDING)).hasSizeLessThan(LARGE_ROW_COUNT);
+        b.buy(HUGE_ID, TimeInForce.IOC, 1);
+        retireSite(a, b);
+        advancePastRemoteCancelTimeout();
+
+        assertThat(b.findEvents(EventType.FILL)).isEmpty();
+        assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void disconnectionCoversExactlyWhatItsSiteKnew(boolean stamping) {
+        b.offer(1, 90);
+        b.commit(b.commands.writeOrder(DEALER, 2, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 0));
+        venue.advancePastTimeouts();
+        b.offer(3, 90);
+        a.stamping = stamping;
+        a.commit(a.commands.writeMassCancel(DEALER, MassCancels.UNSOLICITED, ALL_INSTRUMENTS));
+        a.importFrom(b);
+        a.stamping = true;
+        advancePastRemoteCancelTimeout();
+
+        assertLiveCounts(1, 0);
+        assertThat(a.engine.isFillable(DEALER, 3, INSTRUMENT)).isTrue();
+        assertThat(c.findEvents(EventType.ACCOUNT_WITHDRAWN)).hasSize(1);
     }
 
     @Test

@@ -124,7 +124,8 @@ public final class Findings {
 
     private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages) {
         List<HistoryEvent> history = shard.history();
-        CancelTimes cancelTimes = new CancelTimes(site, history);
+        CancelTimes cancelTimes =
+                new CancelTimes(site, history, !shard.incidents().upgrades().isEmpty());
         SiteReplay.replayHistory(
                 history,
                 site,

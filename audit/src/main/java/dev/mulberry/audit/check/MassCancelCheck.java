@@ -42,6 +42,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     private final Map<Scope, List<Rules3MassCancel>> rules3MassCancelsByScope = new HashMap<>();
     private final List<Application> postingCloses = new ArrayList<>();
+    private final Map<Integer, List<HistoryEvent>> withdrawalsByAccount = new HashMap<>();
     private long sequence;
     private long siteTimestamp;
 
@@ -74,6 +75,10 @@ final class MassCancelCheck implements SiteReplay.Listener {
                     massCancels.add(new Application(event, sequence));
                 }
             }
+            case "ACCOUNT_WITHDRAWN" ->
+                withdrawalsByAccount
+                        .computeIfAbsent(event.accountId(), _ -> new ArrayList<>())
+                        .add(event);
             case "MASS_CANCEL_ACCEPTED" ->
                 rules3MassCancelsByScope
                         .computeIfAbsent(scope, _ -> new ArrayList<>())
@@ -104,6 +109,21 @@ final class MassCancelCheck implements SiteReplay.Listener {
             checkNotCovered(fill, party, massCancelsByScope.getOrDefault(scope, List.of()));
         }
         checkRules3Coverage(fill, party, MAX_RULES_3_DELAY_NANOS);
+        checkNotWithdrawn(fill, party);
+    }
+
+    private void checkNotWithdrawn(HistoryEvent fill, RequestName party) {
+        Application start = starts.get(party);
+        List<HistoryEvent> withdrawals = withdrawalsByAccount.get(party.accountId());
+        if (start != null && withdrawals != null) {
+            int origin = start.event().eventId().origin();
+            long timestamp = start.event().timestamp();
+            findings.verifyRule(
+                    Rule.MASS_CANCEL_IS_COMPLETE,
+                    withdrawals.stream()
+                            .noneMatch(event -> timestamp < event.book().getWithdrawalLimit(origin)),
+                    () -> fill + " follows an ACCOUNT_WITHDRAWN event that covers " + start.event());
+        }
     }
 
     private void checkNotCovered(HistoryEvent fill, RequestName party, List<Application> massCancels) {

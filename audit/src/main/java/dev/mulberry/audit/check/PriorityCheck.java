@@ -42,9 +42,6 @@ final class PriorityCheck implements SiteReplay.Listener {
         /** Whether only a cancel explains why the site passed over it. */
         boolean presumedCancelled;
 
-        /** A retirement revokes the cancels that overtook their log, because those may have been lost. */
-        boolean survivedRetirement;
-
         Posting(Book book, PostingId id) {
             this.book = book;
             this.id = id;
@@ -109,7 +106,6 @@ final class PriorityCheck implements SiteReplay.Listener {
                     posting.setTerms(event);
                 });
             case "REDUCTION_STARTED" -> updatePosting(PostingId.ofTarget(event), posting -> posting.exempt = true);
-            case "SITE_RETIRED" -> postingsById.values().forEach(posting -> posting.survivedRetirement = true);
             case String type when type.equals("TRANSFER") && fields.site() == site -> addItems(fields, /* sign= */ 1);
             case String _ when event.eventId().origin() == site -> applyLocalEvent(event);
             default -> {}
@@ -132,7 +128,7 @@ final class PriorityCheck implements SiteReplay.Listener {
                 findUncancelledPosting(posting.book, fill, other -> PRIORITY.compare(other, posting) < 0);
         findings.verifyRule(
                 Rule.FILL_FOLLOWS_PRIORITY,
-                skipped.isEmpty() && (!posting.presumedCancelled || posting.survivedRetirement),
+                skipped.isEmpty() && !posting.presumedCancelled,
                 () -> fill + " took " + posting
                         + skipped.map(other -> " before " + other).orElse(", which it had passed over"));
         findings.verifyRule(

@@ -22,6 +22,9 @@ public record BookFields(
         long indexA,
         long indexB,
         long indexC,
+        long timestampA,
+        long timestampB,
+        long timestampC,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */
     public record Item(int postingAccountId, long postingRequestId, long quantity) {}
@@ -34,6 +37,11 @@ public record BookFields(
     /** Returns the index up to which an IMPORTED event covers the log of {@code origin}. */
     public long getImportedIndex(int origin) {
         return origin == 0 ? indexA : origin == 1 ? indexB : indexC;
+    }
+
+    /** Returns the timestamp below which an ACCOUNT_WITHDRAWN event covers the postings and orders of {@code origin}. */
+    public long getWithdrawalLimit(int origin) {
+        return origin == 0 ? timestampA : origin == 1 ? timestampB : timestampC;
     }
 
     public List<Item> listItems() {

@@ -267,9 +267,12 @@ class FindingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"900, false, true", "1100, false, false", "0, true, false"})
-    void acceptsPassingOverPostingOnlyShortlyBeforeItsUnsolicitedCancelAndForGood(
-            long delayMillis, boolean filledLater, boolean valid) {
+    @CsvSource({"900, true, false, true", "1100, true, false, false", "0, true, true, false", "0, false, false, false"})
+    void acceptsPassingOverPostingBeforeRemoteCancelOnlyBrieflyPermanentlyAndInAnUpgrade(
+            long delayMillis, boolean hasUpgrade, boolean filledLater, boolean valid) {
+        if (hasUpgrade) {
+            builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
+        }
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
@@ -277,9 +280,33 @@ class FindingsTest {
             builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
         }
         builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
-        builder.addDealerReport(SITE_A, ReportType.CANCELLED, 0, first.requestId(), 0, filledLater ? 1 : 0);
+        builder.addDealerReport(SITE_B, ReportType.CANCELLED, 0, first.requestId(), 0, filledLater ? 1 : 0);
 
         assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsPassingOverPostingOnlyAfterAWithdrawalThatCoversIt(boolean covered) {
+        builder.shareOfSiteA = 5;
+        builder.addWithdrawal(SITE_A);
+        Post first = builder.addPosting(SITE_A, 5);
+        if (covered) {
+            builder.addWithdrawal(SITE_A);
+        }
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.addDealerReport(SITE_A, ReportType.CANCELLED, 0, first.requestId(), 0, 0);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(covered ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @Test
+    void detectsFillAfterWithdrawal() {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addWithdrawal(SITE_A);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
     }
 
     @ParameterizedTest
@@ -328,7 +355,8 @@ class FindingsTest {
     }
 
     @Test
-    void acceptsFillOfPassedOverPostingAfterRetirement() {
+    void detectsFillOfPassedOverPostingAfterRetirement() {
+        builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
@@ -336,7 +364,7 @@ class FindingsTest {
         builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
         builder.answerCancel(SITE_B, builder.sendCancel(SITE_B, first), ReportType.CANCELLED, 1);
 
-        assertThat(builder.findViolatedRules()).isEmpty();
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
     }
 
     @ParameterizedTest

@@ -138,6 +138,25 @@ final class RecordBuilder {
                 history.size()));
     }
 
+    /** Adds a cancel-on-disconnect that covers the dealer's postings so far. */
+    void addWithdrawal(int site) {
+        long limit = ++nowNanos;
+        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, null);
+        history.add(new HistoryEvent(
+                allocateEventId(site),
+                limit,
+                limit,
+                "ACCOUNT_WITHDRAWN",
+                dealer.accountId(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                fields,
+                history.size()));
+    }
+
     void addPark(int site, Post post) {
         List<BookFields.Item> items =
                 List.of(new BookFields.Item(dealer.accountId(), post.requestId(), post.quantity()));
@@ -155,7 +174,21 @@ final class RecordBuilder {
 
     private void addSiteEvent(int site, String type, List<BookFields.Item> items) {
         BookFields fields = new BookFields(
-                BOND.id(), null, 0, 0, 0, 0, 0, 0, lastPositions[0], lastPositions[1], lastPositions[2], items);
+                BOND.id(),
+                null,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                lastPositions[0],
+                lastPositions[1],
+                lastPositions[2],
+                0,
+                0,
+                0,
+                items);
         history.add(new HistoryEvent(
                 allocateEventId(site), ++nowNanos, nowNanos, type, 0, 0, 0, 0, 0, 0, fields, history.size()));
     }
@@ -303,6 +336,6 @@ final class RecordBuilder {
     }
 
     static BookFields createBookFields(long targetRequestId, long quantityA) {
-        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, null);
+        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, null);
     }
 }

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import dev.mulberry.engine.event.EventField;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,7 +24,8 @@ final class CsvRowWriter implements RowWriter {
                             "instrument",
                             "account",
                             "posting_account"),
-                    Stream.of(EventField.values())
+                    // The columns are those of 0.4.0, so that its files can be continued.
+                    EnumSet.range(EventField.ACCOUNT_ID, EventField.INDEX_C).stream()
                             .map(EventField::getExportName)
                             .toList(),
                     List.of("items"),

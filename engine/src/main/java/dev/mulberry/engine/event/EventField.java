@@ -41,10 +41,15 @@ public enum EventField {
     QUANTITY_C,
     INDEX_A,
     INDEX_B,
-    INDEX_C;
+    INDEX_C,
+    /** By site, the timestamp below which its postings and orders are withdrawn. */
+    TIMESTAMP_A,
+    TIMESTAMP_B,
+    TIMESTAMP_C;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};
     private static final EventField[] SITE_INDEXES = {INDEX_A, INDEX_B, INDEX_C};
+    private static final EventField[] SITE_TIMESTAMPS = {TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C};
 
     public static EventField getQuantityField(int site) {
         return SITE_QUANTITIES[site];
@@ -52,6 +57,10 @@ public enum EventField {
 
     public static EventField getIndexField(int site) {
         return SITE_INDEXES[site];
+    }
+
+    public static EventField getTimestampField(int site) {
+        return SITE_TIMESTAMPS[site];
     }
 
     /** Returns the name that exports use, such as {@code request_id}. */

@@ -27,6 +27,9 @@ import static dev.mulberry.engine.event.EventField.SIDE;
 import static dev.mulberry.engine.event.EventField.SITE;
 import static dev.mulberry.engine.event.EventField.SUSPEND_AFTER_MILLIS;
 import static dev.mulberry.engine.event.EventField.TARGET_REQUEST_ID;
+import static dev.mulberry.engine.event.EventField.TIMESTAMP_A;
+import static dev.mulberry.engine.event.EventField.TIMESTAMP_B;
+import static dev.mulberry.engine.event.EventField.TIMESTAMP_C;
 
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +108,8 @@ public enum EventType {
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
     /** Each site stops filling the targets when it applies this. Each then gets its own cancel events, with this request id. */
     MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
+    /** A mass cancel after a disconnection or a disable. It covers what the origin knew, and its cancel events have request id 0. */
+    ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
     /** The origin's waiting orders expire. EPOCH counts the closes. */
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */

@@ -3,6 +3,8 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -115,6 +117,18 @@ public final class CancelScopes extends RequestRows {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             raiseCutoff(scope, site, logs.getLastTimestamp(site), localSite, 0);
         }
+    }
+
+    /** Applies an ACCOUNT_WITHDRAWN event of {@code origin}, all of whose targets this site has imported. */
+    public void addWithdrawal(int scope, int origin, Event withdrawal) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            raiseCutoff(scope, site, withdrawal.get(EventField.getTimestampField(site)) - 1, origin, 0);
+        }
+    }
+
+    /** Returns the exclusive cut-off that the mass cancels which this site accepted have set in the log of {@code site}. */
+    public long getLocalCutoff(int scope, int site) {
+        return table.get(scope, LOCAL_CUTOFFS + site);
     }
 
     /** Returns false if no mass cancel of any scope covers a posting with {@code timestamp}. */

@@ -75,6 +75,7 @@ final class Ledger {
                     ORDER_EXPIRED,
                     MASS_CANCEL_ACCEPTED,
                     MASS_CANCELLED,
+                    ACCOUNT_WITHDRAWN,
                     VENUE_CLOSED,
                     POSTINGS_WITHDRAWN,
                     QUOTA_REQUESTED,

@@ -30,6 +30,8 @@ import java.util.function.Predicate;
  * request remembers it, and not for long, so the answer is "never ran" only if every site has said so.
  */
 final class Cancels {
+    private static final int LOGGED_EARLY_CANCEL_RULES_VERSION = 4;
+
     private final ShardState state;
     private final Postings postings;
     private final Escrow escrow;
@@ -89,6 +91,23 @@ final class Cancels {
                 .set(EventField.REQUEST_ID, cancel.requestId)
                 .set(EventField.TARGET_REQUEST_ID, cancel.targetRequestId));
         return true;
+    }
+
+    /** Logs another site's cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
+    void runRemoteCancel(Request cancel) {
+        cancelOrder(cancel);
+        int posting = logsEarlyCancels() ? findFirstPosting(cancel) : NO_ROW;
+        while (posting != NO_ROW) {
+            int next = postings.findNext(posting);
+            if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+                cancelPosting(cancel, posting);
+            }
+            posting = next;
+        }
+    }
+
+    boolean logsEarlyCancels() {
+        return state.controls().getRulesVersion() >= LOGGED_EARLY_CANCEL_RULES_VERSION;
     }
 
     /** Logs this site's check of the target of another site's {@code tombstone}, before it acknowledges that. */

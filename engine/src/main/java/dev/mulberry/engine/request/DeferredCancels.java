@@ -10,11 +10,14 @@ final class DeferredCancels {
     static final int KIND_CANCEL = 0;
     static final int KIND_MASS_CANCEL = 1;
 
-    /** Another site's cancel of an order that waits here. */
+    /** Another site's cancel of an order that waits here, or its early cancel of a posting. */
     static final int KIND_REMOTE_CANCEL = 2;
 
     /** A mass cancel that its session sent just after it reconnected. */
     static final int KIND_MASS_CANCEL_AFTER_RECONNECTION = 3;
+
+    /** The event of an unsolicited mass cancel, which has already taken effect at this site. */
+    static final int KIND_ACCOUNT_WITHDRAWAL = 4;
 
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;

@@ -82,8 +82,16 @@ public final class Lifecycle {
 
     /** Acts on another site's cancel before its event arrives. */
     public void applyEarlyCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
-        cancels.stopPostings(request.reset(accountId, requestId, instrumentId, targetRequestId));
-        cancelOrderOfRemoteRequest();
+        request.reset(accountId, requestId, instrumentId, targetRequestId);
+        if (!cancels.logsEarlyCancels()) {
+            cancels.stopPostings(request);
+            cancelOrderOfRemoteRequest();
+        } else if (log.canAppend()) {
+            cancels.runRemoteCancel(request);
+        } else if (isFillable(accountId, targetRequestId, instrumentId)) {
+            cancels.stopPostings(request);
+            deferredCancels.append(DeferredCancels.KIND_REMOTE_CANCEL, request);
+        }
     }
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */

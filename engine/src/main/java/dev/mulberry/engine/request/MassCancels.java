@@ -1,8 +1,10 @@
 package dev.mulberry.engine.request;
 
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.EventLog;
@@ -14,7 +16,7 @@ import dev.mulberry.engine.ledger.Withdrawals;
  * request ids. Its own id serves only to recognize a repeat, which must spare what the account has placed since the first copy.
  */
 public final class MassCancels {
-    /** The request id of a mass cancel that no client sent. It is not logged, and covers only what this site knows. */
+    /** The request id of a mass cancel that no client sent. It covers only what this site knows. */
     public static final long UNSOLICITED = Long.MAX_VALUE;
 
     private final ShardState state;
@@ -53,16 +55,27 @@ public final class MassCancels {
         if (state.controls().getRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
             rules3MassCancels.acceptRequest(request);
         } else if (request.requestId == UNSOLICITED) {
-            withdrawKnownRows(request.accountId, request.instrumentId);
+            withdrawKnownRows(request.accountId);
+            logWithdrawal(request.accountId);
         } else if (!isRepeat(request, afterReconnection)) {
             logRequest(request, afterReconnection);
         }
     }
 
     /** Withdraws all that this site knows of the account, without an event. */
-    void withdrawKnownRows(int accountId, int instrumentId) {
-        scopes.addUnsolicitedCancel(withdrawals.findOrCreateScope(accountId, instrumentId));
+    void withdrawKnownRows(int accountId) {
+        scopes.addUnsolicitedCancel(withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS));
         sweep.startSweep(accountId);
+    }
+
+    /** Tells the other sites what {@link #withdrawKnownRows} has covered, so that they need not wait for this site's sweep. */
+    void logWithdrawal(int accountId) {
+        int scope = withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS);
+        Event withdrawal = log.beginEvent(EventType.ACCOUNT_WITHDRAWN).set(EventField.ACCOUNT_ID, accountId);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            withdrawal.set(EventField.getTimestampField(site), scopes.getLocalCutoff(scope, site));
+        }
+        log.append(withdrawal);
     }
 
     void onImportedEvent(int origin, Event event) {
@@ -75,6 +88,9 @@ public final class MassCancels {
             } else {
                 scopes.addMassCancel(scope, origin, event.getRequestId());
             }
+            sweep.startSweep(event.getAccountId());
+        } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
+            scopes.addWithdrawal(withdrawals.findOrCreateScope(event.getAccountId(), ALL_INSTRUMENTS), origin, event);
             sweep.startSweep(event.getAccountId());
         }
     }
@@ -108,7 +124,7 @@ public final class MassCancels {
         }
         if (state.controls().isDisabled(accountId)
                 && state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
-            withdrawKnownRows(accountId, ALL_INSTRUMENTS);
+            withdrawKnownRows(accountId);
         }
     }
 }

@@ -160,7 +160,9 @@ public final class RequestIntake {
                 lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ false);
             case DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION ->
                 lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ true);
-            default -> lifecycle.getCancels().cancelOrder(request);
+            case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
+                lifecycle.getMassCancels().logWithdrawal(request.accountId);
+            default -> lifecycle.getCancels().runRemoteCancel(request);
         }
     }
 
@@ -181,10 +183,12 @@ public final class RequestIntake {
 
     private void runMassCancel(boolean afterReconnection) {
         MassCancels massCancels = lifecycle.getMassCancels();
-        boolean needsNoEvent = hasWithdrawalRules()
-                && (request.requestId == MassCancels.UNSOLICITED || massCancels.isRepeat(request, afterReconnection));
+        boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request, afterReconnection);
         if (log.canAppend() || needsNoEvent) {
             massCancels.acceptRequest(request, afterReconnection);
+        } else if (hasWithdrawalRules() && request.requestId == MassCancels.UNSOLICITED) {
+            massCancels.withdrawKnownRows(request.accountId);
+            lifecycle.getDeferredCancels().append(DeferredCancels.KIND_ACCOUNT_WITHDRAWAL, request);
         } else if (lifecycle.getDeferredCancels().getCount() >= state.settings().maxLiveRows()) {
             refuseRequest(Reason.OVERLOADED);
         } else {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel that it has not
- * acknowledged, outside the log and on the live connection, and stops filling the targets at once. That is always safe,
+ * acknowledged, outside the log and on the live connection, and cancels the targets at once. That is always safe,
  * and a lost message costs only time, since the cancel itself follows in the log.
  */
 final class CancelForwarder {
