@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
@@ -141,10 +142,22 @@ final class RandomVenueRun {
         } else if (kind < 99) {
             site.commit(site.commands.writeCancel(
                     target.accountId(), requestId, target.instrumentId(), target.requestId()));
+            if (random.nextInt(4) == 0) {
+                forwardPendingCancels(site);
+            }
         } else {
-            site.commit(
-                    site.commands.writeMassCancel(target.accountId(), requestId, random.nextInt(-1, INSTRUMENT_COUNT)));
+            long massCancelId = random.nextInt(4) == 0 ? MassCancels.UNSOLICITED : requestId;
+            site.commit(site.commands.writeMassCancel(
+                    target.accountId(), massCancelId, random.nextInt(-1, INSTRUMENT_COUNT)));
         }
+    }
+
+    private void forwardPendingCancels(TestSite source) {
+        TestSite receiver = getLiveSites().get(random.nextInt(getLiveSites().size()));
+        List<PendingCancel> cancels = new ArrayList<>();
+        source.engine.scanPendingCancels(receiver.site, 0, Integer.MAX_VALUE, cancels);
+        cancels.forEach(cancel -> receiver.commit(receiver.commands.writeEarlyCancel(
+                cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId())));
     }
 
     private void sendNewInterest(TestSite site, Target name, boolean isPosting) {
