@@ -62,11 +62,13 @@ final class EntryProcessor {
     private final ControlCommands controlCommands;
     private final SiteEvents siteEvents;
     private final EntryBudget budget;
+    private final EntryPrefetcher prefetcher;
 
     /** Valid during one entry, so not part of the state. */
     private boolean hasUnfinishedImports;
 
-    EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener) {
+    EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener, EntryPrefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         this.state = state;
         this.listener = listener;
         budget = new EntryBudget(state);
@@ -76,7 +78,7 @@ final class EntryProcessor {
         orderProcessor = new OrderProcessor(state, log, orders, policies, mover);
         lifecycle = new Lifecycle(state, log, orders, mover);
         intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, lifecycle);
-        importer = new Importer(state, log, listener, orderProcessor, lifecycle);
+        importer = new Importer(state, log, listener, orderProcessor, lifecycle, prefetcher);
         controlCommands = new ControlCommands(state, log, intake, lifecycle);
         siteEvents = new SiteEvents(state, log);
     }
@@ -91,6 +93,7 @@ final class EntryProcessor {
         int limit = offset + length;
         int position = offset + EntryWriter.HEADER_BYTES;
         while (limit - position >= Integer.BYTES + HEADER_BYTES) {
+            prefetcher.advanceTo(entry, position);
             int commandLength = entry.getInt(position, ByteOrder.LITTLE_ENDIAN);
             position += Integer.BYTES;
             if (commandLength < 0 || commandLength > limit - position) {
@@ -156,6 +159,7 @@ final class EntryProcessor {
         log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
         state.controls().beginEntry(header.version());
         budget.beginEntry();
+        prefetcher.beginEntry(offset, length);
     }
 
     /** A committed command is replayed at every start, so one that is unknown or truncated is skipped, not fatal. */

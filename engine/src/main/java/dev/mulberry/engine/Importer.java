@@ -24,8 +24,7 @@ import org.agrona.collections.LongArrayList;
  * other, so waiting for a whole batch would deadlock.
  */
 final class Importer {
-    private static final int EVENTS_OFFSET =
-            ImportCommandDecoder.BLOCK_LENGTH + ImportCommandDecoder.eventsHeaderLength();
+    static final int EVENTS_OFFSET = ImportCommandDecoder.BLOCK_LENGTH + ImportCommandDecoder.eventsHeaderLength();
 
     private final ImportCommandDecoder command = new ImportCommandDecoder();
     private final Event event = new Event();
@@ -40,13 +39,15 @@ final class Importer {
     private final EngineListener listener;
     private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
+    private final EntryPrefetcher prefetcher;
 
     Importer(
             ShardState state,
             EventLog log,
             EngineListener listener,
             OrderProcessor orderProcessor,
-            Lifecycle lifecycle) {
+            Lifecycle lifecycle,
+            EntryPrefetcher prefetcher) {
         this.state = state;
         logs = state.logs();
         membership = state.membership();
@@ -54,6 +55,7 @@ final class Importer {
         this.listener = listener;
         this.orderProcessor = orderProcessor;
         this.lifecycle = lifecycle;
+        this.prefetcher = prefetcher;
     }
 
     /** Applies the import command whose body is at {@code offset}, and returns the number of events imported. */
@@ -117,6 +119,7 @@ final class Importer {
 
     private ImportResult importEvents(int origin, DirectBuffer buffer, int start, int limit) {
         for (int offset = start, count = 0; offset < limit; offset += event.getLength(), count++) {
+            prefetcher.advanceTo(buffer, offset);
             if (!EventCodec.decode(buffer, offset, limit, event)
                     || event.getTimestamp() <= logs.getLastTimestamp(origin)) {
                 return ImportResult.CORRUPT;

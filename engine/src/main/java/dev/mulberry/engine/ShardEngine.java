@@ -12,6 +12,7 @@ import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.protocol.Side;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.Reference;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -21,6 +22,8 @@ import org.agrona.DirectBuffer;
  *
  * <p>Confined to one thread. A snapshot may be written, and a new engine read from one, on any thread. An
  * {@link IllegalStateException} from {@link #apply} is a broken invariant and must stop the replica.
+ *
+ * <p>Its tables are in native memory, which is freed once the engine is unreachable. The owner keeps it in a field during any query.
  */
 public final class ShardEngine {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -30,6 +33,7 @@ public final class ShardEngine {
 
     private final ShardState state;
     private final WaitingOrders orders;
+    private final EntryPrefetcher prefetcher;
     private final EntryProcessor processor;
     private final ShardQueries queries;
     private final EngineMemory memory;
@@ -37,7 +41,8 @@ public final class ShardEngine {
     public ShardEngine(EngineSettings settings, EngineListener listener) {
         state = ShardState.createEmpty(settings);
         orders = new WaitingOrders(state.store(), state.books());
-        processor = new EntryProcessor(state, orders, listener);
+        prefetcher = new EntryPrefetcher(state);
+        processor = new EntryProcessor(state, orders, listener, prefetcher);
         queries = new ShardQueries(state);
         memory = new EngineMemory(
                 state.store().getRowMeter(),
@@ -58,7 +63,26 @@ public final class ShardEngine {
 
     /** Applies one committed entry that an {@link EntryWriter} built. */
     public void apply(DirectBuffer entry, int offset, int length) {
-        processor.applyEntry(entry, offset, length);
+        try {
+            processor.applyEntry(entry, offset, length);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    /**
+     * Announces the next entry that has been neither applied nor announced, so that the cache misses of several small entries overlap.
+     * It is only a hint, and changes no result.
+     *
+     * @return whether announcing another entry is useful
+     */
+    public boolean announceEntry(DirectBuffer entry, int offset, int length) {
+        return prefetcher.announceEntry(entry, offset, length);
+    }
+
+    /** Frees the native memory without waiting for the garbage collector. Only snapshots and log positions stay valid. */
+    public void releaseMemory() {
+        state.store().close();
     }
 
     /** Captures the state between two entries, in time proportional to the number of pages. */

@@ -23,6 +23,11 @@ public interface RaftHost {
      */
     long persist(DirectBuffer record, int offset, int length);
 
+    /** Shows a committed command shortly before {@link #apply}, in the same order. Returns whether to show the next one now too. */
+    default boolean announceCommand(DirectBuffer command, int offset, int length) {
+        return false;
+    }
+
     /** Applies a committed command. Indexes ascend, and skip the entries that the group writes for itself. */
     void apply(long index, DirectBuffer command, int offset, int length);
 

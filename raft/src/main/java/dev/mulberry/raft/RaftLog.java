@@ -190,19 +190,39 @@ final class RaftLog {
             return;
         }
         long endIndex = findBatchEnd(appliedIndex, commitIndex, maxBytes);
+        long announcedIndex = appliedIndex;
         while (appliedIndex < endIndex) {
-            long position = getEndPosition(appliedIndex++);
-            int length = (int) (getEndPosition(appliedIndex) - position);
-            if (length <= bytes.countContiguousBytes(position)) {
-                cursor.wrap(bytes.getChunk(position), bytes.getChunkOffset(position));
-            } else {
-                bytes.copyBytes(position, length, splitEntry, 0);
-                splitEntryView.wrap(splitEntry);
-                cursor.wrap(splitEntryView, 0);
+            if (announcedIndex <= appliedIndex && endIndex - appliedIndex > 1) {
+                announcedIndex = announceCommands(host, endIndex);
             }
+            moveCursorTo(++appliedIndex);
             if (cursor.isCommand()) {
                 host.apply(appliedIndex, cursor.getBuffer(), cursor.getPayloadOffset(), cursor.getPayloadLength());
             }
+        }
+    }
+
+    /** Announces unapplied commands, through {@code endIndex} at most, and returns the last one's index. */
+    private long announceCommands(RaftHost host, long endIndex) {
+        long index = appliedIndex;
+        boolean acceptsMore = true;
+        while (acceptsMore && index < endIndex) {
+            moveCursorTo(++index);
+            acceptsMore = !cursor.isCommand()
+                    || host.announceCommand(cursor.getBuffer(), cursor.getPayloadOffset(), cursor.getPayloadLength());
+        }
+        return index;
+    }
+
+    private void moveCursorTo(long index) {
+        long position = getEndPosition(index - 1);
+        int length = (int) (getEndPosition(index) - position);
+        if (length <= bytes.countContiguousBytes(position)) {
+            cursor.wrap(bytes.getChunk(position), bytes.getChunkOffset(position));
+        } else {
+            bytes.copyBytes(position, length, splitEntry, 0);
+            splitEntryView.wrap(splitEntry);
+            cursor.wrap(splitEntryView, 0);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.mulberry.server;
 
 import dev.mulberry.clock.TimeSource;
+import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
@@ -115,6 +116,7 @@ public final class ServerProcess {
         }
         try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
             NativeLibraries.loadLibraries(configuration.dataDirectory());
+            reserveEngineMemory();
             runServer(timeSource);
         }
     }
@@ -182,6 +184,17 @@ public final class ServerProcess {
                 readiness = current;
                 Thread.sleep(CHECK_INTERVAL);
             }
+        }
+    }
+
+    /** Precedes the first engine, so that no table is on small pages or causes a page fault on a loop. */
+    private void reserveEngineMemory() {
+        long byteCount = (long) configuration.resources().getEngineMebibytes() << 20;
+        if (byteCount > 0) {
+            long address = NativeHeap.reserveBytes(byteCount);
+            LOGGER.info(
+                    "{} MiB of engine memory are on huge pages",
+                    HugePages.collapseRange(address, address + byteCount) >> 20);
         }
     }
 

@@ -29,7 +29,7 @@ public final class Event {
     public static final int MAX_ITEM_COUNT = 96;
 
     /** An item is a posting's account, request id and site, and a quantity. */
-    static final int ITEM_WIDTH = 4;
+    public static final int ITEM_WIDTH = 4;
 
     /** The slots after the fields carry the two varints of an encoding that are not fields. */
     static final int WALL_LEAD_SLOT = EventField.values().length;

@@ -32,7 +32,7 @@ public final class EventCodec {
     private static final int WALL_UNIT_BITS = 16;
     private static final int MALFORMED = Integer.MAX_VALUE;
 
-    private static final long PAYLOAD_BITS = 0x7F7F7F7F7F7F7F7FL;
+    static final long PAYLOAD_BITS = 0x7F7F7F7F7F7F7F7FL;
     private static final long CONTINUATION_BITS = ~PAYLOAD_BITS;
 
     private static final int[] ITEM_SLOTS = IntStream.range(0, Event.ITEM_WIDTH).toArray();
@@ -182,7 +182,7 @@ public final class EventCodec {
     }
 
     /** Returns a bit for each byte of the range that ends a varint. The lowest word read may start in the header. */
-    private static long findLastBytes(DirectBuffer buffer, int start, int end) {
+    static long findLastBytes(DirectBuffer buffer, int start, int end) {
         long lastBytes = 0;
         int position = end;
         while (position > start) {

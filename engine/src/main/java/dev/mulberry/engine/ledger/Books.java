@@ -2,9 +2,9 @@ package dev.mulberry.engine.ledger;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -13,7 +13,8 @@ import dev.mulberry.protocol.Side;
 
 /**
  * Numbers the books densely from 1. A book is the postings on one side of one instrument, and the orders that wait for
- * them. Books are never deleted, so a component can keep per-book state in a table of its own.
+ * them. Books are never deleted, so a component can keep per-book state in a table of its own. What most events need is in the
+ * book's record of two cache lines, whose public columns belong to the policy.
  */
 public final class Books {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
@@ -24,6 +25,14 @@ public final class Books {
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
     private static final int RETIRED_QUANTITY = LAYOUT.addLong();
 
+    public static final int PARKING_REVIEW_NANOS = LAYOUT.addLong();
+    public static final int FORECAST_WIDTH = 5;
+    public static final int FORECAST = LAYOUT.addLongs(FORECAST_WIDTH);
+    public static final int BLOCK_SCORE = LAYOUT.addLong();
+    public static final int NEXT_QUOTA_PREFETCH_NANOS = LAYOUT.addLong();
+
+    private static final int LINE_COUNT = Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE);
+
     private final KeyedRows rows;
     private final Table table;
 
@@ -33,6 +42,10 @@ public final class Books {
     Books(StateStore store) {
         rows = new KeyedRows(store, "books", LAYOUT);
         table = rows.getTable();
+        store.addMergedTable("reserveAllocator.reviewNanos", table, PARKING_REVIEW_NANOS, 1);
+        store.addMergedTable("demandForecast.books", table, FORECAST, FORECAST_WIDTH);
+        store.addMergedTable("blockDetector.bookScores", table, BLOCK_SCORE, 1);
+        store.addMergedTable("quotaRequester.nextPrefetchNanos", table, NEXT_QUOTA_PREFETCH_NANOS, 1);
         replenishedBooks = new RowQueue(store, "books.replenishedBooks", 1);
     }
 
@@ -54,8 +67,16 @@ public final class Books {
         return book != NO_ROW ? book : rows.insertRow(instrumentId, postingSide.value());
     }
 
-    public RowPool getRows() {
+    public KeyedRows getRows() {
         return rows;
+    }
+
+    public Table getRecords() {
+        return table;
+    }
+
+    public void prefetchRecord(int book, CacheLineLoader loader) {
+        loader.addLines(table.getAddress(book), LINE_COUNT);
     }
 
     public int getInstrumentId(int book) {

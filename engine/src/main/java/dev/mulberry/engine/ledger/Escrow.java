@@ -28,6 +28,8 @@ import java.util.Arrays;
 public final class Escrow {
     static final int BALANCE_COUNT = 12;
 
+    private static final int BALANCES_OFFSET = Postings.BALANCES * Long.BYTES;
+
     private static final int ISSUED = 0;
     private static final int FILLED = 1;
     private static final int RETIRED = 2;
@@ -120,7 +122,7 @@ public final class Escrow {
 
     /** Returns whether a park or release of the posting is not yet known to be chosen or void. */
     public boolean hasUndecidedMove(int posting) {
-        return table.getStoredInt(posting, Postings.UNDECIDED_COUNT) > 0;
+        return table.getInt(posting, Postings.UNDECIDED_COUNT) > 0;
     }
 
     public long getTotalShare(int site) {
@@ -149,7 +151,7 @@ public final class Escrow {
 
     /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
     public boolean hasPredecessorBalances(int posting) {
-        return transitions.hasClosure(localSite, table.getStoredInt(posting, Postings.TRANSITION_COUNT));
+        return transitions.hasClosure(localSite, table.getInt(posting, Postings.TRANSITION_COUNT));
     }
 
     /**
@@ -157,7 +159,7 @@ public final class Escrow {
      * {@link #hasPredecessorBalances}.
      */
     public void applyTransitions(int posting) {
-        int seenCount = table.getStoredInt(posting, Postings.TRANSITION_COUNT);
+        int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
         if (seenCount == transitions.getCount()) {
             return;
         }
@@ -214,11 +216,10 @@ public final class Escrow {
     }
 
     void applyFill(int posting, int site, long quantity) {
-        long[] page = table.getWritablePage(posting);
-        int offset = table.getOffset(posting);
-        moveBalance(posting, page, offset + Postings.BALANCES, SHARES + site, FILLED, quantity);
-        long remaining = verifyBalances(posting, page, offset + Postings.BALANCES);
-        if (page[offset + Postings.MIN_QUANTITY] == 0 && isOffered(page, offset, remaining)) {
+        long address = table.getWritableAddress(posting);
+        moveBalance(posting, address + BALANCES_OFFSET, SHARES + site, FILLED, quantity);
+        long remaining = verifyBalances(posting, address + BALANCES_OFFSET);
+        if (Cells.get(address, Postings.MIN_QUANTITY) == 0 && isOffered(address, remaining)) {
             postings.subtractFill(posting, site, quantity, site == localSite ? quantity : 0);
         } else {
             verifyAndIndex(posting);
@@ -269,10 +270,9 @@ public final class Escrow {
 
     /** A move between another site's share and its reserve changes no weight, and so need not load the book. */
     private void finishReserveMove(int posting, boolean mayChangeWeights) {
-        long[] page = table.getStoredPage(posting);
-        int offset = table.getOffset(posting);
+        long address = table.getAddress(posting);
         if (mayChangeWeights
-                || !isOffered(page, offset, verifyBalances(posting, page, offset + Postings.BALANCES))
+                || !isOffered(address, verifyBalances(posting, address + BALANCES_OFFSET))
                 || postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
             verifyAndIndex(posting);
         } else {
@@ -324,36 +324,35 @@ public final class Escrow {
 
     /** Checks the equation, computes {@link #weights}, and returns whether the posting is offered. */
     private boolean verifyAndWeigh(int posting) {
-        long[] page = table.getStoredPage(posting);
-        int offset = table.getOffset(posting);
-        int balances = offset + Postings.BALANCES;
-        boolean offered = isOffered(page, offset, verifyBalances(posting, page, balances));
+        long address = table.getAddress(posting);
+        long balances = address + BALANCES_OFFSET;
+        boolean offered = isOffered(address, verifyBalances(posting, balances));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            weights[site] = offered ? page[balances + SHARES + site] + page[balances + RESERVES + site] : 0;
+            weights[site] = offered ? Cells.get(balances, SHARES + site) + Cells.get(balances, RESERVES + site) : 0;
         }
-        long spendable = page[balances + SHARES + localSite] - page[balances + LOCKED_SHARE];
+        long spendable = Cells.get(balances, SHARES + localSite) - Cells.get(balances, LOCKED_SHARE);
         weights[Postings.WEIGHT_TRADABLE] = offered && isValidFillSize(posting, spendable) ? spendable : 0;
         weights[Postings.WEIGHT_OFFERED] = offered ? 1 : 0;
         return offered;
     }
 
-    /** Checks the equation of the balances that start at index {@code balances}, and returns the remaining quantity. */
-    private long verifyBalances(int posting, long[] page, int balances) {
+    /** Checks the equation of the balances that start at address {@code balances}, and returns the remaining quantity. */
+    private long verifyBalances(int posting, long balances) {
         long remaining = 0;
         for (int balance = SHARES; balance < LOCKED_SHARE; balance++) {
-            remaining += page[balances + balance];
+            remaining += Cells.get(balances, balance);
         }
-        long spent = page[balances + FILLED] + page[balances + RETIRED] + page[balances + IN_DOUBT];
-        if (spent + remaining != page[balances + ISSUED]
-                || page[balances + SHARES + localSite] < page[balances + LOCKED_SHARE]
-                || page[balances + RESERVES + localSite] < page[balances + LOCKED_RESERVE]) {
+        long spent = Cells.get(balances, FILLED) + Cells.get(balances, RETIRED) + Cells.get(balances, IN_DOUBT);
+        if (spent + remaining != Cells.get(balances, ISSUED)
+                || Cells.get(balances, SHARES + localSite) < Cells.get(balances, LOCKED_SHARE)
+                || Cells.get(balances, RESERVES + localSite) < Cells.get(balances, LOCKED_RESERVE)) {
             throw createViolation(posting, "escrow equation does not hold");
         }
         return remaining;
     }
 
-    private static boolean isOffered(long[] page, int offset, long remaining) {
-        return remaining > 0 && (Cells.getInt(page, offset, Postings.FLAGS) & Postings.FLAGS_NOT_TRADABLE) == 0;
+    private static boolean isOffered(long address, long remaining) {
+        return remaining > 0 && (Cells.getInt(address, Postings.FLAGS) & Postings.FLAGS_NOT_TRADABLE) == 0;
     }
 
     private void issueQuantity(int posting, long quantity) {
@@ -362,14 +361,13 @@ public final class Escrow {
     }
 
     private void moveBalance(int posting, int source, int destination, long quantity) {
-        int balances = table.getOffset(posting) + Postings.BALANCES;
-        moveBalance(posting, table.getWritablePage(posting), balances, source, destination, quantity);
+        moveBalance(posting, table.getWritableAddress(posting) + BALANCES_OFFSET, source, destination, quantity);
     }
 
-    private void moveBalance(int posting, long[] page, int balances, int source, int destination, long quantity) {
-        page[balances + source] -= requireNonNegative(posting, quantity);
-        requireNonNegative(posting, page[balances + source]);
-        page[balances + destination] += quantity;
+    private void moveBalance(int posting, long balances, int source, int destination, long quantity) {
+        Cells.add(balances, source, -requireNonNegative(posting, quantity));
+        requireNonNegative(posting, Cells.get(balances, source));
+        Cells.add(balances, destination, quantity);
         shardTotals.add(0, source, -quantity);
         shardTotals.add(0, destination, quantity);
     }
@@ -380,7 +378,7 @@ public final class Escrow {
     }
 
     private long getBalance(int posting, int balance) {
-        return table.getStored(posting, Postings.BALANCES + balance);
+        return table.get(posting, Postings.BALANCES + balance);
     }
 
     private long requireNonNegative(int posting, long quantity) {

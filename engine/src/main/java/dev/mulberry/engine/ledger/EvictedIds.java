@@ -3,6 +3,7 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
@@ -23,15 +24,15 @@ final class EvictedIds {
     private static final int LOW = 0;
     private static final int HIGH = 1;
 
-    /** In the {@link #HIGH} column of {@link #singleRanges}, marks an account that has a row in {@link #rangeLists}. */
+    /** In the {@link #HIGH} column of an account's range, marks an account that has a row in {@link #rangeLists}. */
     private static final long HAS_RANGE_LIST = -1;
 
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int RANGE_COUNT = LAYOUT.addInt();
     private static final int BOUNDS = LAYOUT.addLongs(2 * MAX_RANGE_COUNT);
 
-    /** By account. Most accounts never need a second range. */
-    private final Table singleRanges;
+    /** Has one range per account. Most accounts never need a second range. */
+    private final Table accounts;
 
     private final KeyedRows rangeLists;
     private final ShardClock clock;
@@ -39,16 +40,17 @@ final class EvictedIds {
     /** The ascending, inclusive bounds of the list being changed. */
     private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
 
-    EvictedIds(StateStore store, ShardClock clock) {
-        singleRanges = store.createTable("evictedIds.singleRanges", 2);
+    EvictedIds(StateStore store, Table accounts, ShardClock clock) {
+        this.accounts = accounts;
+        store.addMergedTable("evictedIds.singleRanges", accounts, RequestTable.EVICTED_RANGE, 2);
         rangeLists = new KeyedRows(store, "evictedIds.rangeLists", LAYOUT);
         this.clock = clock;
     }
 
     boolean containsId(int accountId, long requestId) {
-        long high = singleRanges.get(accountId, HIGH);
+        long high = accounts.get(accountId, RequestTable.EVICTED_RANGE + HIGH);
         if (high != HAS_RANGE_LIST) {
-            return requestId <= high && requestId >= singleRanges.get(accountId, LOW);
+            return requestId <= high && requestId >= accounts.get(accountId, RequestTable.EVICTED_RANGE + LOW);
         }
         int rangeCount = loadRanges(rangeLists.findRow(accountId, 0));
         int range = findFirstRangeReaching(requestId, rangeCount);
@@ -56,11 +58,11 @@ final class EvictedIds {
     }
 
     void addId(int accountId, long requestId) {
-        long high = singleRanges.get(accountId, HIGH);
-        long low = high == 0 ? requestId : singleRanges.get(accountId, LOW);
+        long high = accounts.get(accountId, RequestTable.EVICTED_RANGE + HIGH);
+        long low = high == 0 ? requestId : accounts.get(accountId, RequestTable.EVICTED_RANGE + LOW);
         if (high == 0 || (high != HAS_RANGE_LIST && isOneSequence(high, requestId) && isOneSequence(requestId, low))) {
-            singleRanges.set(accountId, LOW, Math.min(low, requestId));
-            singleRanges.set(accountId, HIGH, Math.max(high, requestId));
+            accounts.set(accountId, RequestTable.EVICTED_RANGE + LOW, Math.min(low, requestId));
+            accounts.set(accountId, RequestTable.EVICTED_RANGE + HIGH, Math.max(high, requestId));
             return;
         }
         int row = rangeLists.findRow(accountId, 0);
@@ -69,7 +71,7 @@ final class EvictedIds {
             bounds[LOW] = low;
             bounds[HIGH] = high;
             saveRanges(row, 1);
-            singleRanges.set(accountId, HIGH, HAS_RANGE_LIST);
+            accounts.set(accountId, RequestTable.EVICTED_RANGE + HIGH, HAS_RANGE_LIST);
         }
         insertIntoList(row, requestId);
     }
@@ -124,14 +126,14 @@ final class EvictedIds {
     private int loadRanges(int row) {
         Table table = rangeLists.getTable();
         int rangeCount = table.getInt(row, RANGE_COUNT);
-        System.arraycopy(table.getPage(row), table.getOffset(row) + BOUNDS, bounds, 0, 2 * rangeCount);
+        Cells.copyToArray(table.getAddress(row), BOUNDS, bounds, 0, 2 * rangeCount);
         return rangeCount;
     }
 
     private void saveRanges(int row, int rangeCount) {
         Table table = rangeLists.getTable();
         table.setInt(row, RANGE_COUNT, rangeCount);
-        System.arraycopy(bounds, 0, table.getWritablePage(row), table.getOffset(row) + BOUNDS, 2 * rangeCount);
+        Cells.copyFromArray(bounds, 0, table.getWritableAddress(row), BOUNDS, 2 * rangeCount);
     }
 
     private long getNowMicros() {

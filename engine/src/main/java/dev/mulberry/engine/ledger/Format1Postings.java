@@ -39,5 +39,6 @@ final class Format1Postings {
                 state.escrow().restoreWeights(row);
             }
         }
+        rows.discardAllPages();
     }
 }

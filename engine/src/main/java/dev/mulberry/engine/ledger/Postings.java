@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.RowLayout;
@@ -13,6 +14,7 @@ import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.SumTreeWriter;
 import dev.mulberry.engine.state.SumTrees;
+import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 
@@ -73,6 +75,11 @@ public final class Postings extends RequestRows {
     private static final int NEXT_OF_ACCOUNT = LAYOUT.addInt();
     private static final int SUSPEND_AFTER_MILLIS = LAYOUT.addInt();
     static final int BALANCES = LAYOUT.addLongs(Escrow.BALANCE_COUNT);
+
+    /** The timestamp of the POSTED event, or 0 if that precedes every scope of {@link Withdrawals}. */
+    static final int POSTED_TIMESTAMP = LAYOUT.addLong();
+
+    private static final int LINE_COUNT = Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE);
 
     private final Books books;
     private final SumTrees trees;
@@ -135,6 +142,19 @@ public final class Postings extends RequestRows {
         expectedPosting = posting;
     }
 
+    public void prefetchPosting(int posting, CacheLineLoader loader) {
+        loader.addLines(table.getAddress(posting), LINE_COUNT);
+    }
+
+    void prefetchAccount(int accountId, CacheLineLoader loader) {
+        accountLists.prefetchList(accountId, loader);
+    }
+
+    void prefetchDeletion(int posting, CacheLineLoader loader) {
+        prefetchAccount(getAccountId(posting), loader);
+        accountLists.prefetchNeighbours(posting, loader);
+    }
+
     public long getRequestId(int posting) {
         return getSecondKey(posting);
     }
@@ -162,28 +182,28 @@ public final class Postings extends RequestRows {
     }
 
     public long getMinQuantity(int posting) {
-        return table.getStored(posting, MIN_QUANTITY);
+        return table.get(posting, MIN_QUANTITY);
     }
 
     /** Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes. */
     public int getPostingSite(int posting) {
-        return (table.getStoredInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
+        return (table.getInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
     }
 
     public int getHome(int posting) {
-        return (table.getStoredInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
+        return (table.getInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
     }
 
     public long getLastAmendId(int posting) {
-        return table.getStored(posting, LAST_AMEND_ID);
+        return table.get(posting, LAST_AMEND_ID);
     }
 
     public int getSuspendAfterMillis(int posting) {
-        return table.getStoredInt(posting, SUSPEND_AFTER_MILLIS);
+        return table.getInt(posting, SUSPEND_AFTER_MILLIS);
     }
 
     public boolean hasAnyFlag(int posting, int flags) {
-        return (table.getStoredInt(posting, FLAGS) & flags) != 0;
+        return (table.getInt(posting, FLAGS) & flags) != 0;
     }
 
     /**

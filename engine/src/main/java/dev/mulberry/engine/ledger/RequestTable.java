@@ -6,6 +6,7 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
@@ -47,6 +48,8 @@ public final class RequestTable {
 
     private static final int HIGHEST_ID = 0;
     private static final int HIGHEST_EVICTED_ID = 1;
+    static final int EVICTED_RANGE = 2;
+    static final int ACCOUNT_WIDTH = 4;
 
     /** A value is the index of the request's first event above a fingerprint of its arguments. */
     private static final int FINGERPRINT_BITS = 20;
@@ -96,9 +99,9 @@ public final class RequestTable {
             Controls controls,
             EngineSettings settings) {
         entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
-        accounts = store.createTable("requestTable.accounts", 2);
+        accounts = store.createTable("requestTable.accounts", ACCOUNT_WIDTH);
         highestMassCancelId = store.createScalar("requestTable.highestMassCancelId");
-        evictedIds = new EvictedIds(store, clock);
+        evictedIds = new EvictedIds(store, accounts, clock);
         this.controls = controls;
         this.clock = clock;
         this.logs = logs;
@@ -144,8 +147,17 @@ public final class RequestTable {
         return entries.getCount();
     }
 
-    public void prefetchAccount(int accountId) {
-        accounts.prefetchRow(accountId);
+    void prefetchAccount(int accountId, CacheLineLoader loader) {
+        loader.addLine(accounts.getAddress(accountId));
+    }
+
+    /** Adds the accounts of the entries that the next {@code requestCount} requests will evict. */
+    void prefetchEvictions(int requestCount, CacheLineLoader loader) {
+        if (requestCount > 0 && isEvictionDue()) {
+            for (int index = 0; index < requestCount * EVICTIONS_PER_APPEND; index++) {
+                prefetchAccount(RequestRows.unpackAccountId(entries.getFirstKeyAt(index)), loader);
+            }
+        }
     }
 
     public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {

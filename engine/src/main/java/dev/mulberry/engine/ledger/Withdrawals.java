@@ -8,7 +8,6 @@ import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
 
 /**
@@ -32,9 +31,6 @@ public final class Withdrawals {
     private final int retainedScopeCount;
     private final RowScan evictionScan;
 
-    /** By posting, the timestamp of its POSTED event, or 0 if that precedes every scope. */
-    private final Table postedTimestamps;
-
     /** The accounts that may have withdrawn rows. */
     private final IntMap unsweptAccounts;
 
@@ -48,7 +44,7 @@ public final class Withdrawals {
         localSite = settings.site();
         retainedScopeCount = Math.max(MIN_RETAINED_SCOPES, settings.maxLiveRows() / LIVE_ROWS_PER_RETAINED_SCOPE);
         evictionScan = new RowScan(store, "withdrawals.evictionScan", scopes);
-        postedTimestamps = store.createTable("withdrawals.postedTimestamps", 1);
+        store.addMergedTable("withdrawals.postedTimestamps", postings.getTable(), Postings.POSTED_TIMESTAMP, 1);
         unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
         closeCutoff = store.createScalar("withdrawals.closeCutoff");
     }
@@ -130,12 +126,12 @@ public final class Withdrawals {
     /** A site can import another's mass cancel just before its own entries reach the new rules. */
     void recordPosting(int posting, long timestamp) {
         if (controls.getRulesVersion() >= FIRST_RULES_VERSION || scopes.getCount() > 0) {
-            postedTimestamps.set(posting, 0, timestamp);
+            postings.getTable().set(posting, Postings.POSTED_TIMESTAMP, timestamp);
         }
     }
 
     private long getPostedTimestamp(int posting) {
-        return postedTimestamps.get(posting, 0);
+        return postings.getTable().get(posting, Postings.POSTED_TIMESTAMP);
     }
 
     private int findCoveringScope(

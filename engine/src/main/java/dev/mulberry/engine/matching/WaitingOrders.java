@@ -42,6 +42,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int BOOK_TIMER_COUNT = 2;
     private static final int BOOK_REVIEW_CURSOR = 3;
 
+    private final Books books;
     private final Treaps priorityTrees;
     private final Treaps timers;
     private final CircularLists accountLists;
@@ -52,6 +53,7 @@ public final class WaitingOrders extends RequestRows {
 
     public WaitingOrders(StateStore store, Books books) {
         super(store, "waitingOrders", LAYOUT);
+        this.books = books;
         priorityTrees = books.createOrderTrees(table, PRIORITY_COLUMNS);
         timers = new Treaps(store.createTable("waitingOrders.timerRoot", 1), 0, table, TIMER_COLUMNS);
         nextTimerNanos = store.createScalar("waitingOrders.nextTimerNanos");
@@ -193,16 +195,16 @@ public final class WaitingOrders extends RequestRows {
 
     /** Returns the remaining quantity of the book's IOC and FOK orders. */
     public long getQueuedQuantity(int book) {
-        return bookTotals.get(book, BOOK_QUEUED_QUANTITY);
+        return getBookTotal(book, BOOK_QUEUED_QUANTITY);
     }
 
     public boolean hasRestingOrders(int book) {
-        return bookTotals.get(book, BOOK_RESTING_COUNT) > 0;
+        return getBookTotal(book, BOOK_RESTING_COUNT) > 0;
     }
 
     /** Returns whether an order of the book is gathering quota. */
     public boolean hasOrderWithTimer(int book) {
-        return bookTotals.get(book, BOOK_TIMER_COUNT) > 0;
+        return getBookTotal(book, BOOK_TIMER_COUNT) > 0;
     }
 
     public boolean hasTimer(int row) {
@@ -231,6 +233,11 @@ public final class WaitingOrders extends RequestRows {
 
     public long getNextTimerNanos() {
         return nextTimerNanos.get();
+    }
+
+    /** Most books have no waiting order, which their records tell without another cache miss. */
+    private long getBookTotal(int book, int column) {
+        return books.hasWaitingOrders(book) ? bookTotals.get(book, column) : 0;
     }
 
     private void setRemaining(int row, long remaining) {

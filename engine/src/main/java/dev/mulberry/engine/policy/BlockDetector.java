@@ -3,6 +3,7 @@ package dev.mulberry.engine.policy;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.Scalar;
@@ -29,7 +30,7 @@ final class BlockDetector {
     private final ShardState state;
     private final SumTrees trees;
     private final DemandForecast forecast;
-    private final Table bookScores;
+    private final Table bookRecords;
     private final Scalar shardScore;
     private final Scalar assumesBlocks;
 
@@ -37,7 +38,7 @@ final class BlockDetector {
         this.state = state;
         trees = state.postings().getTrees();
         this.forecast = forecast;
-        bookScores = state.store().createTable("blockDetector.bookScores", 1);
+        bookRecords = state.books().getRecords();
         shardScore = state.store().createScalar("blockDetector.shardScore");
         assumesBlocks = state.store().createScalar("blockDetector.assumesBlocks");
     }
@@ -50,7 +51,10 @@ final class BlockDetector {
         }
         int change = isBlock(book, (double) quantity) ? 1 : -1;
         if (hasLargeMean) {
-            bookScores.set(book, 0, Math.clamp(bookScores.get(book, 0) + change, 0, MAX_SCORE));
+            bookRecords.set(
+                    book,
+                    Books.BLOCK_SCORE,
+                    Math.clamp(bookRecords.get(book, Books.BLOCK_SCORE) + change, 0, MAX_SCORE));
         }
         if (hasHistory(book)) {
             return false;
@@ -68,7 +72,7 @@ final class BlockDetector {
         boolean expected = hasHistory(book)
                 ? forecast.getMeanOrderQuantity(book) * MAX_SITE_COUNT > postingQuantity
                         && !forecast.isBusy(book)
-                        && bookScores.get(book, 0) >= MIN_BOOK_SCORE
+                        && bookRecords.get(book, Books.BLOCK_SCORE) >= MIN_BOOK_SCORE
                 : assumesBlocks.get() != 0;
         return expected && isEnabled();
     }

@@ -2,6 +2,7 @@ package dev.mulberry.engine.policy;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
@@ -30,15 +31,15 @@ final class DemandForecast {
 
     private static final int FILL_AVERAGE_RULES_VERSION = 4;
 
-    private static final RowLayout LAYOUT = new RowLayout();
+    private static final RowLayout LAYOUT = new RowLayout(Books.FORECAST);
     private static final int LAST_ORDER_NANOS = LAYOUT.addLong();
     private static final int ELAPSED_NANOS = LAYOUT.addInt();
     private static final int QUANTITY = LAYOUT.addInt();
-    private static final int[] ORDER_COUNTS = {LAYOUT.addInt(), LAYOUT.addInt(), LAYOUT.addInt()};
+    private static final int ORDER_COUNTS = LAYOUT.addInts(MAX_SITE_COUNT);
     private static final int ORDERS_UNTIL_BUSY = LAYOUT.addInt();
 
     /** One column for each peer. */
-    private static final int[] FILLED_QUANTITIES = {LAYOUT.addInt(), LAYOUT.addInt()};
+    private static final int FILLED_QUANTITIES = LAYOUT.addInts(MAX_SITE_COUNT - 1);
 
     private final Table books;
     private final ShardClock clock;
@@ -46,45 +47,39 @@ final class DemandForecast {
     private final int localSite;
 
     DemandForecast(ShardState state) {
-        books = state.store().createTable("demandForecast.books", LAYOUT.getWidth());
+        books = state.books().getRecords();
         clock = state.clock();
         controls = state.controls();
         localSite = state.getLocalSite();
     }
 
-    void prefetchBook(int book) {
-        books.prefetchRow(book);
-    }
-
     void recordOrder(int book, int site, long quantity) {
         float gapNanos = getNanosSinceLastOrder(book);
         float decay = Math.max(1 - 1f / WINDOW_ORDER_COUNT, 1 - gapNanos / WINDOW_NANOS);
-        long[] page = books.getWritablePage(book);
-        int offset = books.getOffset(book);
-        page[offset + LAST_ORDER_NANOS] = clock.getShardTimeNanos();
-        updateAverage(page, offset, ELAPSED_NANOS, decay, gapNanos);
-        updateAverage(page, offset, QUANTITY, decay, (float) quantity);
+        long address = books.getWritableAddress(book);
+        Cells.set(address, LAST_ORDER_NANOS, clock.getShardTimeNanos());
+        updateAverage(address, ELAPSED_NANOS, decay, gapNanos);
+        updateAverage(address, QUANTITY, decay, (float) quantity);
         for (int counted = 0; counted < MAX_SITE_COUNT; counted++) {
-            updateAverage(page, offset, ORDER_COUNTS[counted], decay, counted == site ? 1 : 0);
+            updateAverage(address, ORDER_COUNTS + counted, decay, counted == site ? 1 : 0);
         }
         if (controls.getRulesVersion() >= IDLE_BOOK_RULES_VERSION) {
-            int remainingCount = Math.max(0, Cells.getInt(page, offset, ORDERS_UNTIL_BUSY) - 1);
-            Cells.setInt(page, offset, ORDERS_UNTIL_BUSY, gapNanos > WINDOW_NANOS ? BUSY_ORDER_COUNT : remainingCount);
+            int remainingCount = Math.max(0, Cells.getInt(address, ORDERS_UNTIL_BUSY) - 1);
+            Cells.setInt(address, ORDERS_UNTIL_BUSY, gapNanos > WINDOW_NANOS ? BUSY_ORDER_COUNT : remainingCount);
         }
         if (controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
-            for (int column : FILLED_QUANTITIES) {
-                updateAverage(page, offset, column, decay, 0);
-            }
+            updateAverage(address, FILLED_QUANTITIES, decay, 0);
+            updateAverage(address, FILLED_QUANTITIES + 1, decay, 0);
         }
         // Only a burst gathers so many orders. Without this, the gaps of a quiet past would hide it for a long time.
-        if (getOrderCount(book) > 2 * WINDOW_ORDER_COUNT && getValue(book, ELAPSED_NANOS) > WINDOW_NANOS) {
-            updateAverage(page, offset, ELAPSED_NANOS, 0, WINDOW_NANOS);
+        if (sumOrderCounts(address) > 2 * WINDOW_ORDER_COUNT && getAverage(address, ELAPSED_NANOS) > WINDOW_NANOS) {
+            updateAverage(address, ELAPSED_NANOS, 0, WINDOW_NANOS);
         }
     }
 
     void recordFill(int book, int peer, long quantity) {
         if (peer != localSite && controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
-            updateAverage(books.getWritablePage(book), books.getOffset(book), getFillColumn(peer), 1, (float) quantity);
+            updateAverage(books.getWritableAddress(book), getFillColumn(peer), 1, (float) quantity);
         }
     }
 
@@ -94,12 +89,13 @@ final class DemandForecast {
     }
 
     double getOrderCount(int book, int site) {
-        return getValue(book, ORDER_COUNTS[site]);
+        return getValue(book, ORDER_COUNTS + site);
     }
 
     /** Returns the mean quantity of the book's orders, or 0 if it has had none. */
     double getMeanOrderQuantity(int book) {
-        return getValue(book, QUANTITY) / Math.max(1, getOrderCount(book));
+        long address = books.getAddress(book);
+        return getAverage(address, QUANTITY) / Math.max(1, sumOrderCounts(address));
     }
 
     /** Returns the quantity that the orders at {@code site} are expected to ask for within {@code durationNanos}. */
@@ -116,7 +112,7 @@ final class DemandForecast {
     }
 
     private int getFillColumn(int peer) {
-        return FILLED_QUANTITIES[peer < localSite ? peer : peer - 1];
+        return FILLED_QUANTITIES + (peer < localSite ? peer : peer - 1);
     }
 
     private double getElapsedNanos(int book) {
@@ -124,7 +120,13 @@ final class DemandForecast {
     }
 
     double getOrderCount(int book) {
-        return getOrderCount(book, 0) + getOrderCount(book, 1) + getOrderCount(book, 2);
+        return sumOrderCounts(books.getAddress(book));
+    }
+
+    private static double sumOrderCounts(long address) {
+        return (double) getAverage(address, ORDER_COUNTS)
+                + getAverage(address, ORDER_COUNTS + 1)
+                + getAverage(address, ORDER_COUNTS + 2);
     }
 
     private float getNanosSinceLastOrder(int book) {
@@ -135,8 +137,11 @@ final class DemandForecast {
         return Float.intBitsToFloat(books.getInt(book, column));
     }
 
-    private static void updateAverage(long[] page, int offset, int column, float decay, float addend) {
-        float average = Float.intBitsToFloat(Cells.getInt(page, offset, column));
-        Cells.setInt(page, offset, column, Float.floatToRawIntBits(average * decay + addend));
+    private static float getAverage(long address, int column) {
+        return Float.intBitsToFloat(Cells.getInt(address, column));
+    }
+
+    private static void updateAverage(long address, int column, float decay, float addend) {
+        Cells.setInt(address, column, Float.floatToRawIntBits(getAverage(address, column) * decay + addend));
     }
 }

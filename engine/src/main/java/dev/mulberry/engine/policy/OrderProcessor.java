@@ -61,12 +61,6 @@ public final class OrderProcessor {
         version3Rules = new Version3OrderRules(state, log, orders, matcher, quotaRequester, mover);
     }
 
-    /** Starts to load what an order needs of its book, at this site or as an imported fill. */
-    public void prefetchBook(int book) {
-        postings.getTrees().prefetchRoot(book);
-        policies.getForecast().prefetchBook(book);
-    }
-
     /** Runs a new, valid order. */
     public void submitOrder(Order order) {
         if (state.settings().siteCount() > 1) {
@@ -79,7 +73,7 @@ public final class OrderProcessor {
         }
     }
 
-    /** Returns the book of a fill that is about to be imported, and starts to load it. Otherwise returns NO_ROW. */
+    /** Returns the book of a fill that is about to be imported, or otherwise NO_ROW. */
     public int findFilledBook(Event event) {
         if (event.getType() != EventType.FILL) {
             return NO_ROW;
@@ -87,9 +81,7 @@ public final class OrderProcessor {
         int posting = postings.findFirst(
                 event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID), event.getInstrumentId());
         postings.setExpectedPosting(posting);
-        int book = postings.getBook(posting);
-        prefetchBook(book);
-        return book;
+        return postings.getBook(posting);
     }
 
     /** Sees every imported event after the ledger. Those of an unavailable site are a backlog, too old to act on. */

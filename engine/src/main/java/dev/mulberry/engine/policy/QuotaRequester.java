@@ -6,6 +6,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
@@ -46,8 +47,8 @@ final class QuotaRequester {
     private final SearchLimit search;
     private final int localSite;
 
-    /** By book: the shard time before which no refused order prefetches quota. */
-    private final Table nextPrefetchNanos;
+    /** Holds the shard time before which no refused order prefetches quota. */
+    private final Table bookRecords;
 
     /** The last plan, by site. This site's entry is to be released from its own reserve. */
     private final long[] plan = new long[MAX_SITE_COUNT];
@@ -71,7 +72,7 @@ final class QuotaRequester {
         this.orders = orders;
         this.search = search;
         localSite = state.getLocalSite();
-        nextPrefetchNanos = state.store().createTable("quotaRequester.nextPrefetchNanos", 1);
+        bookRecords = state.books().getRecords();
     }
 
     /** Returns whether the order could trade if every site's quota were here. It discards the last plan. */
@@ -128,13 +129,17 @@ final class QuotaRequester {
     /** Fetches quota for the successors of an order that was refused, at most once per book and round trip. */
     void prefetchQuota(Order order) {
         long nowNanos = state.clock().getShardTimeNanos();
-        if (!policies.getCurrent().allowsPrefetch() || nextPrefetchNanos.get(order.getBook(), 0) > nowNanos) {
+        if (!policies.getCurrent().allowsPrefetch()
+                || bookRecords.get(order.getBook(), Books.NEXT_QUOTA_PREFETCH_NANOS) > nowNanos) {
             return;
         }
         // A peer's fills say nothing about postings whose minimum its orders do not meet.
         Discount discount = state.books().hasMinimums(order.getBook()) ? Discount.NONE : Discount.DOUBLE_FILLS;
         if (planRequest(order, 0, discount, /* awaitsBetterPrice= */ false)) {
-            nextPrefetchNanos.set(order.getBook(), 0, nowNanos + state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS);
+            bookRecords.set(
+                    order.getBook(),
+                    Books.NEXT_QUOTA_PREFETCH_NANOS,
+                    nowNanos + state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS);
             enlargePlan();
             // No order waits for this quota, so it makes no claim and yields to every order that does.
             executePlan(order, 1, state.clock().getLastTimestamp());
@@ -143,7 +148,7 @@ final class QuotaRequester {
 
     /** Returns the shard time by which the book's last prefetch should have arrived, or 0. */
     long getPrefetchEndNanos(int book) {
-        return nextPrefetchNanos.get(book, 0);
+        return bookRecords.get(book, Books.NEXT_QUOTA_PREFETCH_NANOS);
     }
 
     /** Takes an equal part of what each asked site would have left, so that the next orders need no request. */

@@ -1,6 +1,7 @@
 package dev.mulberry.engine.policy;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
@@ -45,8 +46,8 @@ final class ReserveAllocator {
     private final QuotaMover mover;
     private final int localSite;
 
-    /** By book: when its review is due, or 0 while it is not in {@link #reviewQueue}. */
-    private final Table reviewNanos;
+    /** Holds when a book's review is due, or 0 while it is not in {@link #reviewQueue}. */
+    private final Table bookRecords;
 
     private final RowQueue reviewQueue;
     private final Scalar nextReviewNanos;
@@ -75,7 +76,7 @@ final class ReserveAllocator {
         nextReviewNanos = state.store().createScalar("reserveAllocator.nextReviewNanos");
         nextReviewNanos.set(Long.MAX_VALUE);
         localSite = state.getLocalSite();
-        reviewNanos = state.store().createTable("reserveAllocator.reviewNanos", 1);
+        bookRecords = state.books().getRecords();
         reviewQueue = new RowQueue(state.store(), "reserveAllocator.reviewQueue", 1);
     }
 
@@ -94,11 +95,11 @@ final class ReserveAllocator {
     void scheduleReview(int book) {
         if (state.settings().siteCount() > 1
                 && state.controls().getParkPercent() > 0
-                && reviewNanos.get(book, 0) == 0) {
+                && bookRecords.get(book, Books.PARKING_REVIEW_NANOS) == 0) {
             long gridNanos = getIntervalNanos() / GRID_POINTS_PER_INTERVAL;
-            reviewNanos.set(
+            bookRecords.set(
                     book,
-                    0,
+                    Books.PARKING_REVIEW_NANOS,
                     Math.ceilDiv(state.clock().getShardTimeNanos() + getIntervalNanos(), gridNanos) * gridNanos);
             reviewQueue.append(book);
             updateNextReview();
@@ -125,7 +126,7 @@ final class ReserveAllocator {
             return;
         }
         int book = (int) reviewQueue.removeHead();
-        reviewNanos.set(book, 0, 0);
+        bookRecords.set(book, Books.PARKING_REVIEW_NANOS, 0);
         updateNextReview();
         if (releaseIfBlock(book)) {
             return;
@@ -190,7 +191,7 @@ final class ReserveAllocator {
     private void updateNextReview() {
         // The head of an empty queue is NO_ROW, whose book and time both read as 0.
         int firstBook = reviewQueue.getInt(reviewQueue.getHead(), 0);
-        long dueNanos = reviewNanos.get(firstBook, 0);
+        long dueNanos = bookRecords.get(firstBook, Books.PARKING_REVIEW_NANOS);
         long oneIfEmpty = 1L - Long.signum(dueNanos);
         nextReviewNanos.set(dueNanos + oneIfEmpty * Long.MAX_VALUE);
     }

@@ -82,9 +82,6 @@ public final class RequestIntake {
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         order.setWaitTerms(request.timeoutMillis, orderDecoder.priceProtectionBps());
-        state.requests().prefetchAccount(request.accountId);
-        orderProcessor.prefetchBook(
-                state.books().findBook(request.instrumentId, request.side == Side.BUY.value() ? Side.SELL : Side.BUY));
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
 

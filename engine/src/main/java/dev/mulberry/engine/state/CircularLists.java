@@ -56,6 +56,16 @@ public final class CircularLists {
         return head;
     }
 
+    public void prefetchList(int list, CacheLineLoader loader) {
+        loader.addLine(lists.getAddress(list));
+    }
+
+    /** Adds the links of the row's neighbours to {@code loader}. It reads the row. */
+    public void prefetchNeighbours(int row, CacheLineLoader loader) {
+        loader.addLine(rows.getAddress(rows.getInt(row, previousColumn)) + (long) (nextColumn >> 1) * Long.BYTES);
+        loader.addLine(rows.getAddress(rows.getInt(row, nextColumn)) + (long) (previousColumn >> 1) * Long.BYTES);
+    }
+
     private void linkRows(int previous, int next) {
         rows.setInt(previous, nextColumn, next);
         rows.setInt(next, previousColumn, previous);

@@ -70,7 +70,24 @@ public class KeyedRows extends RowPool {
     }
 
     public final boolean hasKey(int row, long firstKey, long secondKey) {
-        return getSecondKey(row) == secondKey && getFirstKey(row) == firstKey;
+        long address = table.getAddress(row);
+        return Cells.get(address, SECOND_KEY) == secondKey && Cells.get(address, FIRST_KEY) == firstKey;
+    }
+
+    /** Adds the key's bucket to {@code loader}, and returns that bucket. */
+    public final int prefetchBucket(long firstKey, long secondKey, CacheLineLoader loader) {
+        int bucket = computeBucket(firstKey, secondKey);
+        loader.addLine(buckets.getAddress(bucket >> 1));
+        return bucket;
+    }
+
+    /** Returns the first row of {@code bucket}, or {@link Table#NO_ROW}. */
+    public final int getChain(int bucket) {
+        return Cells.getInt(buckets.getAddress(bucket >> 1), bucket & 1);
+    }
+
+    public final int getNextInChain(int row) {
+        return table.getInt(row, NEXT_IN_BUCKET);
     }
 
     public final long getFirstKey(int row) {
@@ -84,12 +101,11 @@ public class KeyedRows extends RowPool {
     private int searchChain(int firstRow, long firstKey, long secondKey) {
         int row = firstRow;
         while (row != NO_ROW) {
-            long[] page = table.getPage(row);
-            int offset = table.getOffset(row);
-            if (page[offset + SECOND_KEY] == secondKey && page[offset + FIRST_KEY] == firstKey) {
+            long address = table.getAddress(row);
+            if (Cells.get(address, SECOND_KEY) == secondKey && Cells.get(address, FIRST_KEY) == firstKey) {
                 break;
             }
-            row = Cells.getInt(page, offset, NEXT_IN_BUCKET);
+            row = Cells.getInt(address, NEXT_IN_BUCKET);
         }
         return row;
     }
@@ -121,10 +137,6 @@ public class KeyedRows extends RowPool {
 
     private int getBucketCount() {
         return INITIAL_BUCKET_COUNT + splitCount.getInt();
-    }
-
-    private int getChain(int bucket) {
-        return buckets.getInt(bucket >> 1, bucket & 1);
     }
 
     private void setChain(int bucket, int row) {

@@ -45,7 +45,7 @@ record PositionalLayout(List<Part> parts) {
         }
         hash = 31 * hash + Table.MAX_BLOCK_LONGS;
         for (Part part : selectParts(Kind.TABLE)) {
-            hash = 31 * hash + new Table(part.width()).getBlockLongs();
+            hash = 31 * hash + Table.computeRowsPerBlock(part.width()) * part.width();
         }
         return hash;
     }

@@ -12,21 +12,17 @@ public final class RecentTable {
     /** Entries join their buckets this many at a time, so that the cache misses overlap. Newer ones are scanned. */
     public static final int BATCH_SIZE = 32;
 
-    /** Requests expire a twentieth at a time. Spare pages cover that, and are freed as the table shrinks. */
-    private static final int LIVE_PAGES_PER_SPARE = 8;
-
-    /** A small table can free two pages at once, after a pause in its requests. */
-    private static final int MIN_SPARE_PAGE_COUNT = 2;
-
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int FIRST_KEY = LAYOUT.addLong();
     private static final int SECOND_KEY = LAYOUT.addLong();
     private static final int VALUE = LAYOUT.addLong();
     private static final int DISTANCE_TO_PREVIOUS = LAYOUT.addInt();
     private static final int TIME = LAYOUT.addInt();
+    private static final int ROWS_PER_PAGE = Table.computeRowsPerBlock(LAYOUT.getWidth()) * Table.BLOCKS_PER_PAGE;
 
     private final Table entries;
     private final Table buckets;
+    private final CacheLineLoader loader;
     private final Scalar lastSequence;
     private final Scalar evictedSequence;
     private final int capacity;
@@ -38,6 +34,7 @@ public final class RecentTable {
     public RecentTable(StateStore store, String name, int capacity, int entriesPerBucket) {
         entries = store.createTable(name + ".entries", LAYOUT.getWidth());
         buckets = store.createTable(name + ".buckets", 1);
+        loader = store.getLoader();
         lastSequence = store.createScalar(name + ".lastSequence");
         evictedSequence = store.createScalar(name + ".evictedSequence");
         this.capacity = capacity;
@@ -56,14 +53,12 @@ public final class RecentTable {
             evictOldest();
         }
         long sequence = lastSequence.add(1);
-        int row = getRow(sequence);
-        long[] page = entries.getWritablePage(row);
-        int offset = entries.getOffset(row);
-        page[offset + FIRST_KEY] = firstKey;
-        page[offset + SECOND_KEY] = secondKey;
-        page[offset + VALUE] = value;
-        // Overwriting the whole cell, whose other half is still 0, needs no load and so waits for no cache miss.
-        page[offset + TIME / 2] = (long) time << Integer.SIZE;
+        long address = entries.getWritableAddress(getRow(sequence));
+        Cells.set(address, FIRST_KEY, firstKey);
+        Cells.set(address, SECOND_KEY, secondKey);
+        Cells.set(address, VALUE, value);
+        Cells.setInt(address, DISTANCE_TO_PREVIOUS, 0);
+        Cells.setInt(address, TIME, time);
         if (sequence % BATCH_SIZE == 0) {
             linkBatch(sequence);
         }
@@ -92,6 +87,11 @@ public final class RecentTable {
         return entries.get(getOldestRow(), FIRST_KEY);
     }
 
+    /** Returns the first key of the entry that {@code olderCount} entries precede. */
+    public long getFirstKeyAt(int olderCount) {
+        return entries.get(getRow(evictedSequence.get() + 1 + olderCount), FIRST_KEY);
+    }
+
     public long getOldestSecondKey() {
         return entries.get(getOldestRow(), SECOND_KEY);
     }
@@ -106,9 +106,8 @@ public final class RecentTable {
 
     public void evictOldest() {
         int row = getRow(evictedSequence.add(1));
-        if (capacity >= entries.getRowsPerPage() && ((row + 1) & (entries.getRowsPerPage() - 1)) == 0) {
-            entries.discardPage(
-                    row, MIN_SPARE_PAGE_COUNT + getCount() / entries.getRowsPerPage() / LIVE_PAGES_PER_SPARE);
+        if (capacity >= ROWS_PER_PAGE && ((row + 1) & (ROWS_PER_PAGE - 1)) == 0) {
+            entries.discardPage(row);
         }
     }
 
@@ -128,10 +127,9 @@ public final class RecentTable {
         for (int index = 0; index < count; index++) {
             int row = getRow(firstSequence + index);
             batchBuckets[index] = computeBucket(entries.get(row, FIRST_KEY), entries.get(row, SECOND_KEY));
+            loader.addLine(buckets.getAddress(batchBuckets[index]));
         }
-        for (int index = 0; index < count; index++) {
-            buckets.prefetchRow(batchBuckets[index]);
-        }
+        loader.loadLines();
         for (int index = 0; index < count; index++) {
             long sequence = firstSequence + index;
             long distance = Math.min(capacity, sequence - buckets.get(batchBuckets[index], 0));

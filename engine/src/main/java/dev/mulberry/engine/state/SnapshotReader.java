@@ -4,6 +4,7 @@ import static dev.mulberry.engine.state.StateSnapshot.END_OF_TABLE;
 import static dev.mulberry.engine.state.StateSnapshot.FORMAT_VERSION;
 
 import dev.mulberry.engine.state.PositionalLayout.Part;
+import dev.mulberry.engine.state.StateStore.ColumnRange;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,8 +75,8 @@ final class SnapshotReader {
             throw new IOException("engine snapshot has layout %08x, but this release reads %08x for its format version"
                     .formatted(layoutHash, layout.computeHash()));
         }
-        Table cells = new Table(1);
-        readBlocks(cells, 1);
+        Table cells = store.createUnnamedTable(1);
+        readBlocks(cells, 0, 1);
         Scalar readCellCount = new Scalar();
         CellSource source = () -> cells.get((int) readCellCount.add(1) - 1, 0);
         for (Part part : layout.parts()) {
@@ -86,6 +87,7 @@ final class SnapshotReader {
                 case TABLE -> readTable(part.name(), part.width());
             }
         }
+        cells.discardAllPages();
     }
 
     private void readScalar(String name, CellSource source) throws IOException {
@@ -102,29 +104,24 @@ final class SnapshotReader {
     }
 
     private void readTable(String name, int width) throws IOException {
-        Table table = requirePart(store.findTable(name), name);
-        checkSize(name, "columns", width, table.getWidth());
-        readBlocks(table, width);
+        ColumnRange columns = requirePart(store.findColumns(name), name);
+        checkSize(name, "columns", width, columns.width());
+        readBlocks(columns.table(), columns.firstColumn(), width);
     }
 
-    /** Reads rows of {@code storedWidth} into the first columns of {@code table}. */
-    private void readBlocks(Table table, int storedWidth) throws IOException {
-        int rowsPerBlock = Table.computeRowsPerPage(storedWidth) / Table.BLOCKS_PER_PAGE;
-        int rowsPerCopy = storedWidth == table.getWidth() ? rowsPerBlock : 1;
-        table.discardAllPages();
+    /** Reads rows of {@code storedWidth} into the columns of {@code table} from {@code firstColumn}. */
+    private void readBlocks(Table table, int firstColumn, int storedWidth) throws IOException {
+        int rowsPerBlock = Table.computeRowsPerBlock(storedWidth);
         for (int index = data.readInt(); index != END_OF_TABLE; index = data.readInt()) {
             if (index < 0 || index > MAX_BLOCK_INDEX) {
                 throw new IOException("engine snapshot has block index " + index + ", outside 0.." + MAX_BLOCK_INDEX);
             }
             readBlock(rowsPerBlock * storedWidth, storedWidth);
-            for (int rowInBlock = 0; rowInBlock < rowsPerBlock; rowInBlock += rowsPerCopy) {
-                int row = index * rowsPerBlock + rowInBlock;
-                System.arraycopy(
-                        block,
-                        rowInBlock * storedWidth,
-                        table.getWritablePage(row),
-                        table.getOffset(row),
-                        rowsPerCopy * storedWidth);
+            for (int rowInBlock = 0; rowInBlock < rowsPerBlock; rowInBlock++) {
+                long address = table.getWritableAddress(index * rowsPerBlock + rowInBlock);
+                for (int column = 0; column < storedWidth; column++) {
+                    Cells.set(address, firstColumn + column, block[rowInBlock * storedWidth + column]);
+                }
             }
         }
     }

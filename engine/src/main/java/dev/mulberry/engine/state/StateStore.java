@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,23 @@ public final class StateStore {
     private final SortedMap<String, SmallTable> smallTables = new TreeMap<>();
     private final SortedMap<String, Scalar> scalars = new TreeMap<>();
     private final Map<String, Table> obsoleteTables = new HashMap<>();
+    private final Map<String, ColumnRange> mergedTables = new HashMap<>();
     private final RowMeter rowMeter = new RowMeter();
+    private final PageArena arena = new PageArena();
+    private final CacheLineLoader loader = new CacheLineLoader();
+
+    record ColumnRange(Table table, int firstColumn, int width) {}
 
     public RowMeter getRowMeter() {
         return rowMeter;
     }
 
+    public CacheLineLoader getLoader() {
+        return loader;
+    }
+
     public Table createTable(String name, int width) {
-        return addPart(tables, name, new Table(width));
+        return addPart(tables, name, createUnnamedTable(width));
     }
 
     public SmallTable createSmallTable(String name, int rowCount, int width) {
@@ -41,7 +51,13 @@ public final class StateStore {
 
     /** Creates a table that only older formats hold. The next {@link #restore} fills it, for the caller to convert. */
     public Table createObsoleteTable(String name, int width) {
-        return addPart(obsoleteTables, name, new Table(width));
+        return addPart(obsoleteTables, name, createUnnamedTable(width));
+    }
+
+    /** Makes {@link #restore} read the table {@code name} of an older snapshot into {@code width} columns of {@code table}. */
+    public void addMergedTable(String name, Table table, int firstColumn, int width) {
+        Objects.checkFromIndexSize(firstColumn, width, table.getWidth());
+        addPart(mergedTables, name, new ColumnRange(table, firstColumn, width));
     }
 
     public StateSnapshot captureSnapshot() {
@@ -59,9 +75,23 @@ public final class StateStore {
         return formatVersion;
     }
 
+    /** Frees the tables' memory. With an open snapshot, that happens only once the snapshot and this store are unreachable. */
+    public void close() {
+        tables.values().forEach(Table::close);
+        if (!hasOpenSnapshot()) {
+            arena.close();
+        }
+    }
+
+    /** Creates a table that is not part of the state. */
+    Table createUnnamedTable(int width) {
+        return new Table(arena, width);
+    }
+
     @Nullable
-    Table findTable(String name) {
-        return tables.getOrDefault(name, obsoleteTables.get(name));
+    ColumnRange findColumns(String tableName) {
+        Table table = tables.getOrDefault(tableName, obsoleteTables.get(tableName));
+        return table == null ? mergedTables.get(tableName) : new ColumnRange(table, 0, table.getWidth());
     }
 
     @Nullable

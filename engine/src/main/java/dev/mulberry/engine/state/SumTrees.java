@@ -79,9 +79,19 @@ public final class SumTrees {
         return searchAfter(row, weight, 1, encodeThreshold(maxThreshold));
     }
 
-    /** Starts to load a root's header and first entries. */
-    public void prefetchRoot(int tree) {
-        nodes.prefetchNode(getRoot(tree));
+    /** Adds a root's header and first entries to {@code loader}. */
+    public void prefetchRoot(int tree, CacheLineLoader loader) {
+        nodes.prefetchNode(getRoot(tree), loader);
+    }
+
+    /** Adds the entries that {@link #prefetchRoot} omits. It reads the header. */
+    public void prefetchLaterRootEntries(int tree, CacheLineLoader loader) {
+        nodes.prefetchLaterEntries(getRoot(tree), loader);
+    }
+
+    /** Adds the row's entry and its node's header. It reads the row. */
+    public void prefetchLeafEntry(int row, CacheLineLoader loader) {
+        nodes.prefetchEntry(nodes.getLeafEntry(row), loader);
     }
 
     TreeNodes getNodes() {

@@ -1,16 +1,17 @@
 package dev.mulberry.engine.state;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.BitUtil;
+import org.agrona.collections.LongArrayList;
 
 /**
- * A sparse array of fixed-width rows of {@code long}s, in pages that grow as they are written. Unwritten cells read as 0.
+ * A sparse array of fixed-width rows of {@code long}s, in native pages that are allocated as they are written. Unwritten cells read as 0.
  *
- * <p>Pages are large, so that the directory and the pages' length fields stay in the cache. A snapshot works in smaller
- * blocks, so that a write during one copies little; see {@link TableCapture}.
+ * <p>A snapshot works in blocks of up to 8 KiB, so that a write during one copies little; see {@link TableCapture}. A small table has
+ * one block per page. Beyond 16 blocks it has 16 per page, so that its directory stays in the cache.
  *
  * <p>Columns of {@code int}s are numbered in halves: int columns 2n and 2n + 1 occupy long column n. {@link RowLayout}
  * assigns both kinds.
@@ -19,80 +20,75 @@ public final class Table {
     /** The null reference. Allocated rows start at 1, so that a zeroed cell refers to nothing. */
     public static final int NO_ROW = 0;
 
+    public static final int LONGS_PER_CACHE_LINE = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
+
     static final int MAX_BLOCK_LONGS = 1024;
     static final int BLOCKS_PER_PAGE = 16;
     static final int MAX_PAGE_LONGS = MAX_BLOCK_LONGS * BLOCKS_PER_PAGE;
 
-    /** Is read in place of every unallocated row. Never written. */
-    static final long[] ZERO_PAGE = new long[MAX_PAGE_LONGS];
+    /** Is read instead of every unallocated page. Never written. */
+    static final long ZERO_PAGE = NativeHeap.allocateBytes(2L * MAX_PAGE_LONGS * Long.BYTES);
 
-    private static final long[] EMPTY_PAGE = {};
+    private static final long EMPTY_DIRECTORY = NativeHeap.allocateBytes(Long.BYTES);
+
+    static {
+        Cells.set(EMPTY_DIRECTORY, 0, ZERO_PAGE);
+    }
 
     private final int width;
-    private final int pageShift;
-    private final int rowMask;
+    private final int rowBytes;
+    private final PageArena arena;
     private final List<TableCapture> captures = new ArrayList<>();
-    private final ArrayDeque<long[]> sparePages = new ArrayDeque<>(0);
-    private long[][] pages = {};
+
+    /** Pages that this table no longer uses, and that an open capture may read. */
+    private final LongArrayList retiredPages = new LongArrayList(new long[0], 0, LongArrayList.DEFAULT_NULL_VALUE);
+
+    /** The address of {@link #pageCount} page addresses and a final {@link #ZERO_PAGE}, which stands for all higher rows. */
+    private long directory = EMPTY_DIRECTORY;
+
+    private int pageCount;
+    private int pageShift;
+    private int rowMask;
+    private boolean closed;
 
     /**
-     * All ones but the sign while {@link #captures} has any, and otherwise 0. It sends writes to the slow path without
-     * a branch of their own, which the compiler would drop until the first snapshot and then recompile everywhere.
+     * 0 while {@link #captures} has any, and otherwise all ones. It sends writes to the slow path without a branch of their own,
+     * which the compiler would drop until the first snapshot and then recompile everywhere.
      */
-    private int captureMask;
+    private long writeMask = -1;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads of prefetchRow.
-    private long prefetchSink;
-
-    Table(int width) {
+    Table(PageArena arena, int width) {
+        this.arena = arena;
         this.width = width;
-        int rowsPerPage = computeRowsPerPage(width);
-        pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
-        rowMask = rowsPerPage - 1;
+        int alignedWidth = BitUtil.align(width, LONGS_PER_CACHE_LINE);
+        // Rows are padded to whole cache lines if that adds at most a quarter.
+        rowBytes = (alignedWidth - width <= width / 4 ? alignedWidth : width) * Long.BYTES;
+        setRowsPerPage(getRowsPerBlock());
     }
 
     public long get(int row, int column) {
-        return getPage(row)[getOffset(row) + column];
-    }
-
-    /**
-     * Like {@link #get}, for a row whose block is not all zeros. It has no branch, so the compiler resolves the row once for
-     * several reads.
-     */
-    public long getStored(int row, int column) {
-        return getStoredPage(row)[getOffset(row) + column];
-    }
-
-    public int getStoredInt(int row, int intColumn) {
-        return Cells.getInt(getStoredPage(row), getOffset(row), intColumn);
-    }
-
-    public long[] getStoredPage(int row) {
-        return pages[row >>> pageShift];
+        return Cells.get(getAddress(row), checkColumn(column));
     }
 
     public void set(int row, int column, long value) {
-        getWritablePage(row)[getOffset(row) + column] = value;
+        Cells.set(getWritableAddress(row), checkColumn(column), value);
     }
 
     /** Adds {@code delta} to a cell and returns the new value. */
     public long add(int row, int column, long delta) {
-        long[] page = getWritablePage(row);
-        int cell = getOffset(row) + column;
-        page[cell] += delta;
-        return page[cell];
+        return Cells.add(getWritableAddress(row), checkColumn(column), delta);
     }
 
     public int getInt(int row, int intColumn) {
-        return Cells.getInt(getPage(row), getOffset(row), intColumn);
+        return Cells.getInt(getAddress(row), checkIntColumn(intColumn));
     }
 
     public void setInt(int row, int intColumn, int value) {
-        Cells.setInt(getWritablePage(row), getOffset(row), intColumn, value);
+        Cells.setInt(getWritableAddress(row), checkIntColumn(intColumn), value);
     }
 
     public void addInt(int row, int intColumn, int delta) {
-        Cells.addInt(getWritablePage(row), getOffset(row), intColumn, delta);
+        Cells.addInt(getWritableAddress(row), checkIntColumn(intColumn), delta);
     }
 
     public void setBits(int row, int intColumn, int mask, boolean value) {
@@ -100,73 +96,53 @@ public final class Table {
         setInt(row, intColumn, value ? bits | mask : bits & ~mask);
     }
 
-    /**
-     * Starts to load a row of up to 8 columns. Java has no prefetch instruction, but the processor runs a few hundred
-     * instructions past a read whose result nothing waits for, so the cache misses of nearby calls overlap.
-     */
-    public void prefetchRow(int row) {
-        long[] page = getPage(row);
-        prefetchSink += page[getOffset(row)] + page[getOffset(row) + width - 1];
+    /** Returns the address of a row, for reading with {@link Cells}. It is valid until the next write to an unallocated block. */
+    public long getAddress(int row) {
+        return getPage(row) + getOffset(row);
     }
 
-    /** Returns the page of a row, for reading at {@link #getOffset}. */
-    public long[] getPage(int row) {
-        long[] page = getPageOrEmpty(row);
-        return getOffset(row) < page.length ? page : ZERO_PAGE;
-    }
-
-    /** Returns the page of a row, for writing to the row's block. It is valid until the next write to another block. */
-    public long[] getWritablePage(int row) {
-        long[] page = getPageOrEmpty(row);
-        return (getOffset(row) | captureMask) < page.length ? page : prepareWrite(row);
-    }
-
-    /** Returns the index of the row's column 0 in its page. */
-    public int getOffset(int row) {
-        return (row & rowMask) * width;
+    /** Like {@link #getAddress}, for writing to the row's block before the next snapshot. */
+    public long getWritableAddress(int row) {
+        return getWritablePage(row) + getOffset(row);
     }
 
     void clearRow(int row) {
-        int start = (row & rowMask) * width;
-        Arrays.fill(getWritablePage(row), start, start + width, 0);
+        Cells.copyBytes(ZERO_PAGE, getWritableAddress(row), rowBytes);
     }
 
-    static int computeRowsPerPage(int width) {
-        return Integer.highestOneBit(MAX_PAGE_LONGS / width);
+    static int computeRowsPerBlock(int width) {
+        return Integer.highestOneBit(MAX_BLOCK_LONGS / width);
     }
 
     int getWidth() {
         return width;
     }
 
+    /** Returns the number of rows that {@link #discardPage} zeroes. */
     int getRowsPerPage() {
-        return rowMask + 1;
+        return getRowsPerBlock() * BLOCKS_PER_PAGE;
     }
 
     int getRowsPerBlock() {
-        return getRowsPerPage() / BLOCKS_PER_PAGE;
+        return computeRowsPerBlock(width);
     }
 
-    int getBlockLongs() {
-        return getRowsPerBlock() * width;
+    /** Zeroes the aligned {@link #getRowsPerPage} rows that include {@code row}, and frees their memory. */
+    void discardPage(int row) {
+        int firstPageIndex = (row & -getRowsPerPage()) >>> pageShift;
+        discardPages(firstPageIndex, firstPageIndex + (getRowsPerPage() >>> pageShift));
     }
 
-    /** Zeroes the page of a written row. The memory of up to {@code maxSpareCount} such pages is kept for later ones. */
-    void discardPage(int row, int maxSpareCount) {
-        long[] page = getPageOrEmpty(row);
-        if (captures.isEmpty() && page.length == getPageLongs()) {
-            sparePages.push(page);
-        }
-        while (sparePages.size() > maxSpareCount) {
-            sparePages.pop();
-        }
-        pages[row >>> pageShift] = EMPTY_PAGE;
+    public void discardAllPages() {
+        discardPages(0, pageCount);
     }
 
     TableCapture capture() {
-        captures.removeIf(TableCapture::isClosed);
-        captures.add(new TableCapture(pages.clone(), width, getBlockLongs()));
-        captureMask = Integer.MAX_VALUE;
+        removeClosedCaptures();
+        long[] pages = new long[pageCount];
+        Arrays.setAll(pages, pageIndex -> Cells.get(directory, pageIndex));
+        captures.add(new TableCapture(arena, pages, (rowMask + 1) / getRowsPerBlock(), width, rowBytes));
+        writeMask = 0;
         return captures.getLast();
     }
 
@@ -174,51 +150,110 @@ public final class Table {
         return !captures.stream().allMatch(TableCapture::isClosed);
     }
 
-    void discardAllPages() {
-        pages = new long[0][];
+    /** Drops every address, so that the arena may be closed. Later reads return 0, and later writes throw. */
+    void close() {
+        closed = true;
+        pageCount = 0;
+        directory = EMPTY_DIRECTORY;
+        retiredPages.clear();
     }
 
-    private int getPageLongs() {
-        return getRowsPerPage() * width;
+    private int checkColumn(int column) {
+        return Objects.checkIndex(column, width);
     }
 
-    private long[] getPageOrEmpty(int row) {
-        int pageIndex = row >>> pageShift;
-        return pageIndex < pages.length ? pages[pageIndex] : EMPTY_PAGE;
+    private int checkIntColumn(int intColumn) {
+        checkColumn(intColumn >> 1);
+        return intColumn;
     }
 
-    private long[] prepareWrite(int row) {
+    private long getPage(int row) {
+        return Cells.get(directory, Math.min(row >>> pageShift, pageCount));
+    }
+
+    private long getWritablePage(int row) {
+        long page = getPage(row);
+        return ((page ^ ZERO_PAGE) & writeMask) != 0 ? page : prepareWrite(row);
+    }
+
+    private int getOffset(int row) {
+        return (row & rowMask) * rowBytes;
+    }
+
+    private long getPageBytes() {
+        return (rowMask + 1L) * rowBytes;
+    }
+
+    private void setRowsPerPage(int rowCount) {
+        pageShift = Integer.numberOfTrailingZeros(rowCount);
+        rowMask = rowCount - 1;
+    }
+
+    private long prepareWrite(int row) {
+        if (closed || row < 0) {
+            throw new IllegalStateException("cannot write to a table with closed=" + closed + " at row=" + row);
+        }
+        removeClosedCaptures();
+        for (int index = 0; index < captures.size(); index++) {
+            captures.get(index).saveBlockOfRow(row);
+        }
+        if (getPage(row) == ZERO_PAGE) {
+            if (row >= getRowsPerPage() && rowMask + 1 < getRowsPerPage()) {
+                mergeBlocks();
+            }
+            setPage(row >>> pageShift, arena.allocatePage(getPageBytes()));
+        }
+        return getPage(row);
+    }
+
+    private void removeClosedCaptures() {
         for (int index = captures.size() - 1; index >= 0; index--) {
             if (captures.get(index).isClosed()) {
                 captures.remove(index);
-            } else {
-                captures.get(index).saveBlock(row / getRowsPerBlock());
             }
         }
-        captureMask = captures.isEmpty() ? 0 : Integer.MAX_VALUE;
-        if (getOffset(row) >= getPageOrEmpty(row).length) {
-            growPage(row);
+        if (captures.isEmpty()) {
+            writeMask = -1;
+            while (!retiredPages.isEmpty()) {
+                arena.freePage(retiredPages.popLong());
+            }
         }
-        return getPageOrEmpty(row);
     }
 
-    /** A page doubles until it holds the row. One that follows a full page is allocated whole. */
-    private void growPage(int row) {
-        int pageIndex = row >>> pageShift;
-        if (pageIndex >= pages.length) {
-            int oldLength = pages.length;
-            pages = Arrays.copyOf(pages, BitUtil.findNextPositivePowerOfTwo(pageIndex + 1));
-            Arrays.fill(pages, oldLength, pages.length, EMPTY_PAGE);
+    /** Copies the one-block pages of a small table into its first large page. */
+    private void mergeBlocks() {
+        long blockBytes = getPageBytes();
+        setRowsPerPage(getRowsPerPage());
+        if (pageCount > 0) {
+            long page = arena.allocatePage(getPageBytes());
+            for (int block = 0; block < Math.min(pageCount, BLOCKS_PER_PAGE); block++) {
+                Cells.copyBytes(Cells.get(directory, block), page + block * blockBytes, blockBytes);
+            }
+            discardAllPages();
+            setPage(0, page);
         }
-        int pageLongs = getPageLongs();
-        if (pages[pageIndex].length == 0 && !sparePages.isEmpty()) {
-            pages[pageIndex] = sparePages.pop();
-            Arrays.fill(pages[pageIndex], 0);
-        } else {
-            boolean followsFullPage = pageIndex > 0 && pages[pageIndex - 1].length == pageLongs;
-            int blockCount = BitUtil.findNextPositivePowerOfTwo(getOffset(row) / getBlockLongs() + 1);
-            pages[pageIndex] =
-                    Arrays.copyOf(pages[pageIndex], followsFullPage ? pageLongs : blockCount * getBlockLongs());
+    }
+
+    private void setPage(int pageIndex, long page) {
+        if (pageIndex >= pageCount) {
+            int entryCount = BitUtil.findNextPositivePowerOfTwo(pageIndex + 2);
+            long grownDirectory = arena.allocateDirectory(entryCount);
+            for (int index = 0; index < entryCount; index++) {
+                Cells.set(grownDirectory, index, Cells.get(directory, Math.min(index, pageCount)));
+            }
+            directory = grownDirectory;
+            pageCount = entryCount - 1;
         }
+        Cells.set(directory, pageIndex, page);
+    }
+
+    private void discardPages(int startPageIndex, int endPageIndex) {
+        for (int pageIndex = startPageIndex; pageIndex < Math.min(endPageIndex, pageCount); pageIndex++) {
+            if (Cells.get(directory, pageIndex) != ZERO_PAGE) {
+                retiredPages.addLong(Cells.get(directory, pageIndex));
+                Cells.set(directory, pageIndex, ZERO_PAGE);
+            }
+        }
+        removeClosedCaptures();
     }
 }

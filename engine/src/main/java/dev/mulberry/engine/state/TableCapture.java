@@ -1,5 +1,6 @@
 package dev.mulberry.engine.state;
 
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableCapture {
     private static final long[] READ = {};
+    private static final long[] ZERO_BLOCK = new long[Table.MAX_BLOCK_LONGS];
 
-    private final long[][] pages;
+    private final PageArena arena;
+    private final long[] pages;
+    private final int blocksPerPage;
+    private final int rowBytes;
+    private final int blockShift;
     private final int width;
     private final int blockLongs;
     private final AtomicReferenceArray<long @Nullable []> savedBlocks;
     private volatile boolean closed;
 
-    TableCapture(long[][] pages, int width, int blockLongs) {
+    TableCapture(PageArena arena, long[] pages, int blocksPerPage, int width, int rowBytes) {
+        this.arena = arena;
         this.pages = pages;
+        this.blocksPerPage = blocksPerPage;
         this.width = width;
-        this.blockLongs = blockLongs;
-        savedBlocks = new AtomicReferenceArray<>(pages.length * Table.BLOCKS_PER_PAGE);
+        this.rowBytes = rowBytes;
+        blockShift = Integer.numberOfTrailingZeros(Table.computeRowsPerBlock(width));
+        blockLongs = width << blockShift;
+        savedBlocks = new AtomicReferenceArray<>(pages.length * blocksPerPage);
     }
 
     int getWidth() {
@@ -39,8 +49,9 @@ final class TableCapture {
         return blockLongs;
     }
 
-    /** Called on the engine's thread before each write to {@code block}. */
-    void saveBlock(int block) {
+    /** Called on the engine's thread before each write to {@code row}. */
+    void saveBlockOfRow(int row) {
+        int block = row >>> blockShift;
         if (block < getBlockCount() && savedBlocks.get(block) == null && isAllocated(block)) {
             long[] copy = new long[blockLongs];
             copyLiveBlock(block, copy);
@@ -58,7 +69,7 @@ final class TableCapture {
         if (saved != null) {
             System.arraycopy(saved, 0, target, 0, blockLongs);
         }
-        return !Arrays.equals(target, 0, blockLongs, Table.ZERO_PAGE, 0, blockLongs);
+        return !Arrays.equals(target, 0, blockLongs, ZERO_BLOCK, 0, blockLongs);
     }
 
     boolean isClosed() {
@@ -70,15 +81,18 @@ final class TableCapture {
     }
 
     private boolean isAllocated(int block) {
-        return block % Table.BLOCKS_PER_PAGE * blockLongs < pages[block / Table.BLOCKS_PER_PAGE].length;
+        return pages[block / blocksPerPage] != Table.ZERO_PAGE;
     }
 
     private void copyLiveBlock(int block, long[] target) {
-        System.arraycopy(
-                pages[block / Table.BLOCKS_PER_PAGE],
-                block % Table.BLOCKS_PER_PAGE * blockLongs,
-                target,
-                0,
-                blockLongs);
+        long address = pages[block / blocksPerPage] + ((long) (block % blocksPerPage) << blockShift) * rowBytes;
+        int contiguousLongs = rowBytes == width * Long.BYTES ? blockLongs : width;
+        try {
+            for (int index = 0; index < blockLongs; index += contiguousLongs, address += rowBytes) {
+                Cells.copyToArray(address, 0, target, index, contiguousLongs);
+            }
+        } finally {
+            Reference.reachabilityFence(arena);
+        }
     }
 }

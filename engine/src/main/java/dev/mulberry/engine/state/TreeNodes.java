@@ -31,8 +31,12 @@ final class TreeNodes {
     private static final int NEXT_FREE_NODE = 5;
 
     private static final int WIDTH = WEIGHTS + SumTrees.WEIGHT_COUNT;
+    private static final int ROW_BYTES = WIDTH * Long.BYTES;
     private static final int ROWS_PER_PAGE = Table.MAX_PAGE_LONGS / WIDTH;
     private static final int SLOT_MASK = MAX_ENTRY_COUNT;
+
+    /** The header and the slots that most books use. */
+    private static final int FIRST_PREFETCH_LINE_COUNT = 5;
 
     private final Table table;
     private final Table indexedRows;
@@ -40,9 +44,6 @@ final class TreeNodes {
     private final Scalar allocatedNodeCount;
     private final Scalar firstFreeNode;
     private final Scalar thresholdsUsed;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads of prefetchNode.
-    private long prefetchSink;
 
     TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
         table = store.createTable(name, WIDTH);
@@ -100,7 +101,7 @@ final class TreeNodes {
 
     /** Returns the entry whose child is {@code node}, or {@link Table#NO_ROW} for a root. */
     int getParentEntry(int node) {
-        return table.getStoredInt(node, PARENT_ENTRY);
+        return table.getInt(node, PARENT_ENTRY);
     }
 
     int getLeafEntry(int indexedRow) {
@@ -108,7 +109,7 @@ final class TreeNodes {
     }
 
     int getChild(int entry) {
-        return table.getStoredInt(entry, CHILD);
+        return table.getInt(entry, CHILD);
     }
 
     void setChild(int entry, int child) {
@@ -121,17 +122,17 @@ final class TreeNodes {
     }
 
     long getMajorKey(int entry) {
-        return table.getStored(entry, MAJOR_KEY);
+        return table.get(entry, MAJOR_KEY);
     }
 
     long getMinorKey(int entry) {
-        return table.getStored(entry, MINOR_KEY);
+        return table.get(entry, MINOR_KEY);
     }
 
     void setKeys(int entry, long majorKey, long minorKey) {
-        long[] page = table.getWritablePage(entry);
-        page[getOffset(entry) + MAJOR_KEY] = majorKey;
-        page[getOffset(entry) + MINOR_KEY] = minorKey;
+        long address = table.getWritableAddress(entry);
+        Cells.set(address, MAJOR_KEY, majorKey);
+        Cells.set(address, MINOR_KEY, minorKey);
     }
 
     /** Returns false until any threshold has been set, so that trees without them need not maintain minimums. */
@@ -140,7 +141,7 @@ final class TreeNodes {
     }
 
     int getThreshold(int entry) {
-        return table.getStoredInt(entry, THRESHOLD);
+        return table.getInt(entry, THRESHOLD);
     }
 
     void setThreshold(int entry, int threshold) {
@@ -153,31 +154,35 @@ final class TreeNodes {
     }
 
     void readWeights(int entry, long[] weights) {
-        System.arraycopy(table.getStoredPage(entry), getOffset(entry) + WEIGHTS, weights, 0, SumTrees.WEIGHT_COUNT);
+        long address = table.getAddress(entry);
+        weights[0] = Cells.get(address, WEIGHTS);
+        weights[1] = Cells.get(address, WEIGHTS + 1);
+        weights[2] = Cells.get(address, WEIGHTS + 2);
+        weights[3] = Cells.get(address, WEIGHTS + 3);
+        weights[4] = Cells.get(address, WEIGHTS + 4);
     }
 
     void addWeights(int entryOrRoot, long[] weights, int sign) {
-        addWeights(table.getWritablePage(entryOrRoot), getOffset(entryOrRoot), weights, sign);
+        addWeightsAt(table.getWritableAddress(entryOrRoot), weights, sign);
     }
 
     /** Unrolled, because the compiler's set-up for a vectorized loop costs more than these five additions. */
-    private static void addWeights(long[] page, int offset, long[] weights, int sign) {
-        int first = offset + WEIGHTS;
-        page[first] += sign * weights[0];
-        page[first + 1] += sign * weights[1];
-        page[first + 2] += sign * weights[2];
-        page[first + 3] += sign * weights[3];
-        page[first + 4] += sign * weights[4];
+    private static void addWeightsAt(long address, long[] weights, int sign) {
+        Cells.add(address, WEIGHTS, sign * weights[0]);
+        Cells.add(address, WEIGHTS + 1, sign * weights[1]);
+        Cells.add(address, WEIGHTS + 2, sign * weights[2]);
+        Cells.add(address, WEIGHTS + 3, sign * weights[3]);
+        Cells.add(address, WEIGHTS + 4, sign * weights[4]);
     }
 
     /** Returns how many entries of {@code order} have keys up to the given ones. No load waits for a comparison. */
     int countThrough(int node, long order, long majorKey, long minorKey) {
-        long[] page = table.getPage(node);
+        long header = table.getAddress(node);
         int count = 0;
         for (long rest = order; rest != 0; rest >>>= SLOT_BITS) {
-            int offset = getOffset(getFirstEntry(node, rest));
-            long limit = page[offset + MINOR_KEY] <= minorKey ? majorKey : majorKey - 1;
-            count += page[offset + MAJOR_KEY] <= limit ? 1 : 0;
+            long address = getSlotAddress(header, rest);
+            long limit = Cells.get(address, MINOR_KEY) <= minorKey ? majorKey : majorKey - 1;
+            count += Cells.get(address, MAJOR_KEY) <= limit ? 1 : 0;
         }
         return count;
     }
@@ -187,24 +192,24 @@ final class TreeNodes {
         long sum = 0;
         int node = root;
         while (true) {
-            long[] page = table.getStoredPage(node);
-            long order = page[getOffset(node) + ORDER];
-            boolean isLeaf = Cells.getInt(page, getOffset(node), HEIGHT) == 0;
-            int last = getOffset(getFirstEntry(node, order));
-            long lastWeight = isLeaf ? 0 : page[last + WEIGHTS + weight];
+            long header = table.getAddress(node);
+            long order = Cells.get(header, ORDER);
+            boolean isLeaf = Cells.getInt(header, HEIGHT) == 0;
+            long lastAddress = getSlotAddress(header, order);
+            long lastWeight = isLeaf ? 0 : Cells.get(lastAddress, WEIGHTS + weight);
             for (order >>>= isLeaf ? 0 : SLOT_BITS; order != 0; order >>>= SLOT_BITS) {
-                int offset = getOffset(getFirstEntry(node, order));
-                if (page[offset + MAJOR_KEY] > maxMajorKey) {
+                long address = getSlotAddress(header, order);
+                if (Cells.get(address, MAJOR_KEY) > maxMajorKey) {
                     break;
                 }
                 sum += lastWeight;
-                last = offset;
-                lastWeight = page[offset + WEIGHTS + weight];
+                lastAddress = address;
+                lastWeight = Cells.get(address, WEIGHTS + weight);
             }
             if (isLeaf || lastWeight == 0) {
                 return sum + lastWeight;
             }
-            node = Cells.getInt(page, last, CHILD);
+            node = Cells.getInt(lastAddress, CHILD);
         }
     }
 
@@ -213,17 +218,16 @@ final class TreeNodes {
         long remaining = sum;
         int node = root;
         while (true) {
-            long[] page = table.getStoredPage(node);
-            int header = getOffset(node);
-            long order = page[header + ORDER];
-            int offset = getOffset(getFirstEntry(node, order));
-            while (page[offset + WEIGHTS + weight] <= remaining) {
-                remaining -= page[offset + WEIGHTS + weight];
+            long header = table.getAddress(node);
+            long order = Cells.get(header, ORDER);
+            long address = getSlotAddress(header, order);
+            while (Cells.get(address, WEIGHTS + weight) <= remaining) {
+                remaining -= Cells.get(address, WEIGHTS + weight);
                 order >>>= SLOT_BITS;
-                offset = getOffset(getFirstEntry(node, order));
+                address = getSlotAddress(header, order);
             }
-            node = Cells.getInt(page, offset, CHILD);
-            if (Cells.getInt(page, header, HEIGHT) == 0) {
+            node = Cells.getInt(address, CHILD);
+            if (Cells.getInt(header, HEIGHT) == 0) {
                 return node;
             }
         }
@@ -233,13 +237,13 @@ final class TreeNodes {
     void addAlongPath(int leafEntry, long[] weights, int sign) {
         int entry = leafEntry;
         while (true) {
-            long[] page = table.getWritablePage(entry);
-            addWeights(page, getOffset(entry), weights, sign);
+            long header = table.getWritableAddress(getNode(entry));
+            addWeightsAt(getSlotAddress(header, entry), weights, sign);
             if (isRoot(entry)) {
-                addWeights(page, getOffset(getNode(entry)), weights, sign);
+                addWeightsAt(header, weights, sign);
                 return;
             }
-            entry = Cells.getInt(page, getOffset(getNode(entry)), PARENT_ENTRY);
+            entry = Cells.getInt(header, PARENT_ENTRY);
         }
     }
 
@@ -247,35 +251,33 @@ final class TreeNodes {
     void subtractAlongPath(int leafEntry, int firstWeight, long firstAmount, int secondWeight, long secondAmount) {
         int entry = leafEntry;
         while (true) {
-            long[] page = table.getWritablePage(entry);
-            int header = getOffset(getNode(entry));
-            page[getOffset(entry) + WEIGHTS + firstWeight] -= firstAmount;
-            page[getOffset(entry) + WEIGHTS + secondWeight] -= secondAmount;
+            long header = table.getWritableAddress(getNode(entry));
+            long address = getSlotAddress(header, entry);
+            Cells.add(address, WEIGHTS + firstWeight, -firstAmount);
+            Cells.add(address, WEIGHTS + secondWeight, -secondAmount);
             if (isRoot(entry)) {
-                page[header + WEIGHTS + firstWeight] -= firstAmount;
-                page[header + WEIGHTS + secondWeight] -= secondAmount;
+                Cells.add(header, WEIGHTS + firstWeight, -firstAmount);
+                Cells.add(header, WEIGHTS + secondWeight, -secondAmount);
                 return;
             }
-            entry = Cells.getInt(page, header, PARENT_ENTRY);
+            entry = Cells.getInt(header, PARENT_ENTRY);
         }
     }
 
     /** Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense. */
     int addEntry(int node, int index) {
-        long[] page = table.getWritablePage(node);
-        int header = getOffset(node);
-        int slot = Integer.numberOfTrailingZeros(~(Cells.getInt(page, header, USED_SLOTS) | 1));
-        Cells.addInt(page, header, USED_SLOTS, 1 << slot);
-        page[header + ORDER] = insertIntoOrder(page[header + ORDER], node + slot, index);
+        long header = table.getWritableAddress(node);
+        int slot = Integer.numberOfTrailingZeros(~(Cells.getInt(header, USED_SLOTS) | 1));
+        Cells.addInt(header, USED_SLOTS, 1 << slot);
+        Cells.set(header, ORDER, insertIntoOrder(Cells.get(header, ORDER), node + slot, index));
         return node + slot;
     }
 
     void removeEntry(int entry) {
-        long[] page = table.getWritablePage(entry);
-        int header = getOffset(getNode(entry));
-        page[header + ORDER] = removeFromOrder(page[header + ORDER], entry);
-        Cells.addInt(page, header, USED_SLOTS, -(1 << (entry & SLOT_MASK)));
-        System.arraycopy(Table.ZERO_PAGE, 0, page, getOffset(entry), WIDTH);
+        long header = table.getWritableAddress(getNode(entry));
+        Cells.set(header, ORDER, removeFromOrder(Cells.get(header, ORDER), entry));
+        Cells.addInt(header, USED_SLOTS, -(1 << (entry & SLOT_MASK)));
+        table.clearRow(entry);
     }
 
     /** Gives an entry new keys, and their position in its node's order. It keeps its slot. */
@@ -289,21 +291,28 @@ final class TreeNodes {
     /** Moves an entry to the end of another node. */
     void moveEntry(int entry, int targetNode) {
         int target = addEntry(targetNode, getEntryCount(targetNode));
-        System.arraycopy(
-                table.getStoredPage(entry), getOffset(entry), table.getWritablePage(target), getOffset(target), WIDTH);
+        Cells.copyBytes(table.getAddress(entry), table.getWritableAddress(target), ROW_BYTES);
         setChild(target, getChild(target));
         removeEntry(entry);
     }
 
-    void prefetchNode(int node) {
-        long[] page = table.getPage(node);
-        int header = getOffset(node);
-        prefetchSink = page[header]
-                + page[header + WIDTH]
-                + page[header + 2 * WIDTH]
-                + page[header + 3 * WIDTH]
-                + page[header + 4 * WIDTH]
-                + page[header + 5 * WIDTH];
+    void prefetchNode(int node, CacheLineLoader loader) {
+        loader.addLines(table.getAddress(node), FIRST_PREFETCH_LINE_COUNT);
+    }
+
+    void prefetchLaterEntries(int node, CacheLineLoader loader) {
+        long header = table.getAddress(node);
+        for (int slots = Cells.getInt(header, USED_SLOTS) & (-1 << FIRST_PREFETCH_LINE_COUNT);
+                slots != 0;
+                slots &= slots - 1) {
+            loader.addLine(getSlotAddress(header, Integer.numberOfTrailingZeros(slots)));
+        }
+    }
+
+    void prefetchEntry(int entry, CacheLineLoader loader) {
+        long header = table.getAddress(getNode(entry));
+        loader.addLine(header);
+        loader.addLine(getSlotAddress(header, entry));
     }
 
     int allocateNode(int height) {
@@ -343,7 +352,8 @@ final class TreeNodes {
         return ((order >>> SLOT_BITS) & ~prefixMask) | (order & prefixMask);
     }
 
-    private static int getOffset(int row) {
-        return (row & (ROWS_PER_PAGE - 1)) * WIDTH;
+    /** Returns the address of the slot in the lowest bits of {@code entryOrOrder}. */
+    private static long getSlotAddress(long header, long entryOrOrder) {
+        return header + (entryOrOrder & SLOT_MASK) * ROW_BYTES;
     }
 }

@@ -20,10 +20,13 @@ class RecentTableTest {
         replaceBursts(60);
 
         long previousBytes = threads.getCurrentThreadAllocatedBytes();
+        long previousNativeBytes = NativeHeap.getUsedBytes();
         replaceBursts(10);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - previousBytes;
 
         assertThat(allocatedBytes).isLessThan(Table.MAX_BLOCK_LONGS * Long.BYTES);
+        assertThat(NativeHeap.getUsedBytes() - previousNativeBytes)
+                .isLessThanOrEqualTo(Table.MAX_PAGE_LONGS * Long.BYTES);
         assertThat(table.find(0, lastKey - RETAINED_COUNT)).isEqualTo(RecentTable.ABSENT);
         assertThat(table.find(0, lastKey - RETAINED_COUNT + 1)).isEqualTo(lastKey - RETAINED_COUNT + 1);
     }

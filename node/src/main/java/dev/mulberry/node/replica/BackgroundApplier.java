@@ -101,6 +101,11 @@ final class BackgroundApplier {
         executor.execute(this::applyBatch, this::onTaskCompleted);
     }
 
+    /** Announces an entry to the state machine if the loop owns it and is about to apply that entry. */
+    boolean announceEntry(DirectBuffer entry, int offset, int length) {
+        return !collecting && !batchOpen && stateMachine.announceEntry(entry, offset, length);
+    }
+
     /** Adds a committed entry to the batch that is being started, or else applies it on the loop. */
     void applyEntry(DirectBuffer entry, int offset, int length) {
         if (collecting) {
@@ -149,7 +154,10 @@ final class BackgroundApplier {
             int offset = 0;
             try {
                 entriesView.wrap(entries);
-                for (; offset < entryBytes; offset += Integer.BYTES + entries.getInt(offset)) {
+                for (int announcedOffset = 0; offset < entryBytes; offset += Integer.BYTES + entries.getInt(offset)) {
+                    if (offset == announcedOffset) {
+                        announcedOffset = announceEntries(offset);
+                    }
                     stateMachine.apply(entriesView, offset + Integer.BYTES, entries.getInt(offset));
                 }
             } finally {
@@ -157,6 +165,17 @@ final class BackgroundApplier {
             }
         }
         return batchState == BatchState.APPLIED;
+    }
+
+    /** Announces entries of the batch from {@code startOffset}, and returns the offset after the last. */
+    private int announceEntries(int startOffset) {
+        int offset = startOffset;
+        for (boolean acceptsMore = true;
+                acceptsMore && offset < entryBytes;
+                offset += Integer.BYTES + entries.getInt(offset)) {
+            acceptsMore = stateMachine.announceEntry(entriesView, offset + Integer.BYTES, entries.getInt(offset));
+        }
+        return offset;
     }
 
     private void onTaskCompleted() {

@@ -401,6 +401,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         }
 
         @Override
+        public boolean announceCommand(DirectBuffer command, int offset, int length) {
+            return backgroundApplier.announceEntry(command, offset, length);
+        }
+
+        @Override
         public void apply(long index, DirectBuffer command, int offset, int length) {
             appliedBytes += length;
             backgroundApplier.applyEntry(command, offset, length);

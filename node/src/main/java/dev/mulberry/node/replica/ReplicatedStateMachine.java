@@ -21,6 +21,11 @@ public interface ReplicatedStateMachine {
         default void discard() {}
     }
 
+    /** Shows an entry shortly before {@link #apply}, as a hint for prefetching. Returns whether to show the next one now too. */
+    default boolean announceEntry(DirectBuffer entry, int offset, int length) {
+        return false;
+    }
+
     /** Applies one committed entry. On a shard's follower, a {@link BackgroundApplier} may call it on its own thread. */
     void apply(DirectBuffer entry, int offset, int length);
 

@@ -81,6 +81,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public boolean announceEntry(DirectBuffer entry, int offset, int length) {
+        return engine.announceEntry(entry, offset, length);
+    }
+
+    @Override
     public void apply(DirectBuffer entry, int offset, int length) {
         engine.apply(entry, offset, length);
         if (isLeader()) {
@@ -135,12 +140,12 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public Runnable readSnapshot(InputStream input) throws IOException {
         ShardEngine restored = ShardEngine.readSnapshot(engineSettings, this, input);
-        return () -> setEngine(restored);
+        return () -> replaceEngine(restored);
     }
 
     @Override
     public void resetState() {
-        setEngine(new ShardEngine(engineSettings, this));
+        replaceEngine(new ShardEngine(engineSettings, this));
     }
 
     @Override
@@ -301,6 +306,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void requestPoll() {
         replica.requestPoll();
+    }
+
+    private void replaceEngine(ShardEngine newEngine) {
+        engine.releaseMemory();
+        setEngine(newEngine);
     }
 
     private void setEngine(ShardEngine newEngine) {

@@ -1,6 +1,7 @@
 package dev.mulberry.server.monitoring;
 
 import dev.mulberry.clock.ClockStatus;
+import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.Address;
@@ -99,6 +100,8 @@ public final class NodeMetrics implements MultiCollector {
                         context.getEngineMemory().getLiveRowCount()),
                 createGauge("engine_row_limit", "The number of engine rows that the heap allows", (double)
                         context.getEngineMemory().getRowLimit()),
+                createGauge("engine_memory_bytes", "Native memory that the engines' tables use", (double)
+                        NativeHeap.getUsedBytes()),
                 createGauge("disk_usable_bytes", "Free space for the data directory", usableBytes),
                 createGauge("disk_nearly_full", "1 if only cancels are accepted", toNumber(context.isDiskNearlyFull())),
                 createGauge(

@@ -35,12 +35,15 @@ public final class HugePages {
         }
     }
 
-    /** Asks page by page, because one call gives up at the first page that is busy. */
     private static long collapseMapping(String mapping) {
         String[] fields = mapping.split("[- ]", 3);
-        long endAddress = Long.parseLong(fields[1], 16);
+        return collapseRange(Long.parseLong(fields[0], 16), Long.parseLong(fields[1], 16));
+    }
+
+    /** Returns the bytes of an aligned range that are now on huge pages. It asks page by page, because one call gives up at the first page that is busy. */
+    public static long collapseRange(long startAddress, long endAddress) {
         long collapsedBytes = 0;
-        for (long address = Long.parseLong(fields[0], 16); address < endAddress; address += HUGE_PAGE_BYTES) {
+        for (long address = startAddress; address < endAddress && Posix.isLinux(); address += HUGE_PAGE_BYTES) {
             if (Posix.callFunction("madvise", MADVISE, address, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0) {
                 collapsedBytes += HUGE_PAGE_BYTES;
             }

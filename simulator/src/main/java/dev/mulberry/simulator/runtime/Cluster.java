@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.runtime;
 
+import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.reference.SecretHash;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of all sites and the network between them. */
 public final class Cluster {
+    private static final long MAX_NATIVE_BYTES =
+            (512L + 32L * Runtime.getRuntime().availableProcessors()) << 20;
+
     /** The secret of every account. */
     public static final String SECRET = "secret-of-every-simulated-account";
 
@@ -38,6 +42,11 @@ public final class Cluster {
             Scheduler scheduler,
             Recorder recorder,
             Function<Shard, List<ShardService>> observerFactory) {
+        if (NativeHeap.getUsedBytes() > MAX_NATIVE_BYTES) {
+            // The engines of earlier clusters take little heap, so the collector would free their native memory too
+            // late.
+            System.gc();
+        }
         this.settings = settings;
         this.scheduler = scheduler;
         this.recorder = recorder;

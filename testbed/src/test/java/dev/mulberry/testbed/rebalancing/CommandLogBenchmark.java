@@ -89,6 +89,7 @@ final class CommandLogBenchmark {
                 Arrays.stream(engines)
                         .mapToLong(engine -> engine.getRunningHash(0))
                         .sum());
+        Arrays.stream(engines).forEach(ShardEngine::releaseMemory);
     }
 
     private void evictCaches() {
@@ -108,10 +109,26 @@ final class CommandLogBenchmark {
         }
     }
 
+    /** Announces consecutive entries of one shard from {@code startOffset}, and returns the offset after the last. */
+    private int announceEntries(int startOffset) {
+        int shard = dueEntries.getInt(startOffset + SHARD_OFFSET);
+        int offset = startOffset;
+        boolean acceptsMore = true;
+        while (acceptsMore && offset < dueEntries.position() && dueEntries.getInt(offset + SHARD_OFFSET) == shard) {
+            int length = dueEntries.getInt(offset + LENGTH_OFFSET);
+            acceptsMore = engines[shard].announceEntry(dueEntryView, offset + HEADER_BYTES, length);
+            offset += HEADER_BYTES + length;
+        }
+        return offset;
+    }
+
     private void applyDueEntries() {
         cpuNanos -= THREADS.getCurrentThreadCpuTime();
         long startNanos = System.nanoTime();
-        for (int offset = 0; offset < dueEntries.position(); ) {
+        for (int offset = 0, announcedOffset = 0; offset < dueEntries.position(); ) {
+            if (offset == announcedOffset) {
+                announcedOffset = announceEntries(offset);
+            }
             int length = dueEntries.getInt(offset + LENGTH_OFFSET);
             engines[dueEntries.getInt(offset + SHARD_OFFSET)].apply(dueEntryView, offset + HEADER_BYTES, length);
             offset += HEADER_BYTES + length;

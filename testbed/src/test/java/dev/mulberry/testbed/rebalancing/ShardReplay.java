@@ -82,6 +82,7 @@ final class ShardReplay {
                 totals.addHoldings(sites.getLast().engine);
             }
         }
+        sites.forEach(site -> site.engine.releaseMemory());
     }
 
     private boolean isDue(Request request) {

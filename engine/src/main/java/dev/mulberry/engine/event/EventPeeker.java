@@ -1,0 +1,37 @@
+package dev.mulberry.engine.event;
+
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Reads single varints of an encoded event without decoding the others, for prefetching. A varint of over 8 bytes, or one that ends
+ * beyond the first 64, reads as an arbitrary value.
+ */
+public final class EventPeeker {
+    private EventPeeker() {}
+
+    /** Returns the index of {@code field} among the varints of {@code type}. */
+    public static int getVarintIndex(EventType type, EventField field) {
+        return 1 + type.getFields().indexOf(field);
+    }
+
+    /** Returns the index of the first item's account id among the varints of {@code type}. Its request id follows. */
+    public static int getFirstItemIndex(EventType type) {
+        return 2 + type.getFields().size();
+    }
+
+    /** Returns a bit for each byte that ends a varint of the event at {@code offset}, whose header must be valid. */
+    public static long findVarintEnds(DirectBuffer buffer, int offset, int length) {
+        int start = offset + EventCodec.HEADER_BYTES;
+        return EventCodec.findLastBytes(buffer, start, Math.min(offset + length, start + Long.SIZE));
+    }
+
+    /** Returns the varint at {@code index}, which is at least 1. It reads no byte outside the event. */
+    public static long peekVarint(DirectBuffer buffer, int offset, long varintEnds, int index) {
+        long bounds = Long.expand(0b11L << (index - 1), varintEnds);
+        int end = Long.SIZE - Long.numberOfLeadingZeros(bounds);
+        int byteCount = end - 1 - Long.numberOfTrailingZeros(bounds);
+        long word = buffer.getLong(offset + EventCodec.HEADER_BYTES + end - Long.BYTES, ByteOrder.LITTLE_ENDIAN);
+        return Long.compress(word >>> ((Long.BYTES - byteCount) * Byte.SIZE), EventCodec.PAYLOAD_BITS);
+    }
+}

@@ -1,0 +1,184 @@
+package dev.mulberry.engine.ledger;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.state.CacheLineLoader;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.SumTrees;
+
+/**
+ * Loads the rows that a batch of commands and events will need. All lookups advance by one reference per pass, so that the cache misses
+ * of a pass overlap. It only reads, so any key is safe.
+ */
+public final class RowPrefetcher {
+    /** The posting's row alone. */
+    public static final int ACCESS_ROW = 0;
+
+    /** Also its tree entry, and its book's record and sums. */
+    public static final int ACCESS_WEIGHTS = 1;
+
+    /** Also the other entries of its book's root. */
+    public static final int ACCESS_RANK = 2;
+
+    /** Also what deleting the posting changes. */
+    public static final int ACCESS_DELETION = 3;
+
+    /** A book's record and root. */
+    public static final int ACCESS_BOOK = 4;
+
+    /** Also its best posting. */
+    public static final int ACCESS_BEST_POSTING = 5;
+
+    private static final int CAPACITY = 48;
+    private static final int MAX_PASS_COUNT = 3;
+
+    private static final class Lookups {
+        final long[] firstKeys = new long[CAPACITY];
+        final long[] secondKeys = new long[CAPACITY];
+        final int[] accesses = new int[CAPACITY];
+
+        /** First the bucket, and then the row of its chain that has been reached. */
+        final int[] positions = new int[CAPACITY];
+
+        int count;
+
+        void copyLookup(int source, int target, int position) {
+            firstKeys[target] = firstKeys[source];
+            secondKeys[target] = secondKeys[source];
+            accesses[target] = accesses[source];
+            positions[target] = position;
+        }
+    }
+
+    private final Lookups postingLookups = new Lookups();
+    private final Lookups bookLookups = new Lookups();
+    private final CacheLineLoader loader;
+    private final Postings postings;
+    private final SumTrees trees;
+    private final Books books;
+    private final RequestTable requests;
+    private int requestCount;
+
+    public RowPrefetcher(ShardState state) {
+        loader = state.store().getLoader();
+        postings = state.postings();
+        trees = postings.getTrees();
+        books = state.books();
+        requests = state.requests();
+    }
+
+    public int getLookupCount() {
+        return postingLookups.count + bookLookups.count;
+    }
+
+    public void addRequest(int accountId) {
+        requests.prefetchAccount(accountId, loader);
+        requestCount++;
+    }
+
+    public void addPosting(int accountId, long requestId, int instrumentId, int access) {
+        addLookup(postingLookups, postings, RequestRows.packIds(accountId, instrumentId), requestId, access);
+    }
+
+    public void addNewPosting(int accountId, long requestId, int instrumentId, int side) {
+        postings.prefetchBucket(RequestRows.packIds(accountId, instrumentId), requestId, loader);
+        postings.prefetchAccount(accountId, loader);
+        addBook(instrumentId, side, ACCESS_BOOK);
+    }
+
+    public void addBook(int instrumentId, int postingSide, int access) {
+        addLookup(bookLookups, books.getRows(), instrumentId, postingSide, access);
+    }
+
+    public void loadRows() {
+        requests.prefetchEvictions(requestCount, loader);
+        requestCount = 0;
+        loader.loadLines();
+        for (int index = 0; index < postingLookups.count; index++) {
+            postingLookups.positions[index] = postings.getChain(postingLookups.positions[index]);
+            postings.prefetchPosting(postingLookups.positions[index], loader);
+        }
+        for (int index = 0; index < bookLookups.count; index++) {
+            bookLookups.positions[index] = books.getRows().getChain(bookLookups.positions[index]);
+            prefetchBook(bookLookups.positions[index]);
+        }
+        loader.loadLines();
+        for (int pass = 0; pass < MAX_PASS_COUNT && getLookupCount() > 0; pass++) {
+            advancePostingLookups();
+            advanceBookLookups();
+            loader.loadLines();
+        }
+        postingLookups.count = 0;
+        bookLookups.count = 0;
+    }
+
+    /** A hot book repeats its keys, and its rows are cached. */
+    private void addLookup(Lookups lookups, KeyedRows rows, long firstKey, long secondKey, int access) {
+        if (lookups.count == CAPACITY) {
+            loadRows();
+        }
+        int index = lookups.count;
+        if (index > 0 && lookups.firstKeys[index - 1] == firstKey && lookups.secondKeys[index - 1] == secondKey) {
+            return;
+        }
+        lookups.firstKeys[index] = firstKey;
+        lookups.secondKeys[index] = secondKey;
+        lookups.accesses[index] = access;
+        lookups.positions[index] = rows.prefetchBucket(firstKey, secondKey, loader);
+        lookups.count++;
+    }
+
+    private void advancePostingLookups() {
+        Lookups lookups = postingLookups;
+        int remainingCount = 0;
+        for (int index = 0; index < lookups.count; index++) {
+            int posting = lookups.positions[index];
+            if (postings.hasKey(posting, lookups.firstKeys[index], lookups.secondKeys[index])) {
+                prefetchReferences(posting, lookups.accesses[index]);
+            } else if (postings.getNextInChain(posting) != NO_ROW) {
+                lookups.copyLookup(index, remainingCount, postings.getNextInChain(posting));
+                postings.prefetchPosting(lookups.positions[remainingCount++], loader);
+            }
+        }
+        lookups.count = remainingCount;
+    }
+
+    private void advanceBookLookups() {
+        Lookups lookups = bookLookups;
+        KeyedRows rows = books.getRows();
+        int remainingCount = 0;
+        for (int index = 0; index < lookups.count; index++) {
+            int book = lookups.positions[index];
+            if (rows.hasKey(book, lookups.firstKeys[index], lookups.secondKeys[index])) {
+                if (lookups.accesses[index] == ACCESS_BEST_POSTING) {
+                    postings.prefetchPosting(trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED), loader);
+                } else {
+                    trees.prefetchLaterRootEntries(book, loader);
+                }
+            } else if (rows.getNextInChain(book) != NO_ROW) {
+                lookups.copyLookup(index, remainingCount, rows.getNextInChain(book));
+                prefetchBook(lookups.positions[remainingCount++]);
+            }
+        }
+        lookups.count = remainingCount;
+    }
+
+    private void prefetchReferences(int posting, int access) {
+        if (access == ACCESS_ROW) {
+            return;
+        }
+        int book = postings.getBook(posting);
+        books.prefetchRecord(book, loader);
+        trees.prefetchLeafEntry(posting, loader);
+        if (access == ACCESS_RANK) {
+            trees.prefetchRoot(book, loader);
+        } else if (access == ACCESS_DELETION) {
+            postings.prefetchDeletion(posting, loader);
+        }
+    }
+
+    private void prefetchBook(int book) {
+        books.prefetchRecord(book, loader);
+        trees.prefetchRoot(book, loader);
+    }
+}
