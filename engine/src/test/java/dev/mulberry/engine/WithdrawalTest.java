@@ -16,6 +16,7 @@ import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -118,14 +119,51 @@ class WithdrawalTest extends ThreeSiteFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void oldIdIsARepeatOnlyAfterAReconnection(boolean afterReconnection) {
+    void repeatOfAnyAgeSparesLaterPostings(boolean afterReconnection) {
         TestSite site = TestSite.createSingleSite();
         sendMassCancel(site);
         site.offer(1, 90);
         site.nowNanos += 2 * site.engine.getSettings().requestRetentionNanos();
         site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, afterReconnection));
 
-        assertThat(site.buyLocally(2, 1)).isEqualTo(afterReconnection ? 1 : 0);
+        assertThat(site.buyLocally(2, 1)).isOne();
+    }
+
+    /** The other account's mass cancels evict the scope, and in the second case the id too. */
+    @ParameterizedTest
+    @CsvSource({"200, 0", "1000, 1"})
+    void repeatAfterAnEvictionSparesLaterPostings(int otherMassCancelCount, int expectedRefusalCount) {
+        TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, INSTRUMENT));
+        for (int index = 1; index <= otherMassCancelCount; index++) {
+            site.commit(site.commands.writeMassCancel(OTHER_DEALER, index, index));
+        }
+        site.offer(MASS_CANCEL_ID + 1, 90);
+        site.restartFromSnapshot();
+
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, INSTRUMENT));
+        assertThat(site.buyLocally(HUGE_ID, 1)).isOne();
+
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + 2, INSTRUMENT));
+        assertThat(site.buyLocally(HUGE_ID + 1, 1)).isZero();
+        assertThat(site.refusals).hasSize(expectedRefusalCount).allMatch(Reason.REQUEST_ID_REUSED::equals);
+    }
+
+    @Test
+    void importedCopyOfAnOldMassCancelSparesLaterPostings() {
+        venue.setIsolated(c.site, true);
+        for (int index = 0; index < 20; index++) {
+            a.commit(a.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + index, ALL_INSTRUMENTS));
+        }
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+        a.offer(1, 90);
+        b.offer(2, 90);
+        sendMassCancel(c);
+
+        healSite(c);
+        advancePastRemoteCancelTimeout();
+
+        assertLiveCounts(2, 0);
     }
 
     @ParameterizedTest

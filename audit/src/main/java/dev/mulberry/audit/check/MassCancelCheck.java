@@ -18,9 +18,6 @@ final class MassCancelCheck implements SiteReplay.Listener {
     /** Before an upgrade, a mass cancel covers the ids below its own, and each target can trade until its turn. */
     private static final long MAX_RULES_3_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The repeat of a mass cancel runs again once its scope has had this many others. */
-    private static final int REMEMBERED_MASS_CANCEL_COUNT = 8;
-
     private record Scope(int accountId, int instrumentId) {}
 
     private record RequestName(int accountId, long requestId) {}
@@ -155,8 +152,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
             return;
         }
         for (Scope scope : listScopes(cancel.accountId(), cancel)) {
-            massCancelsByScope.getOrDefault(scope, List.of()).reversed().stream()
-                    .limit(REMEMBERED_MASS_CANCEL_COUNT)
+            massCancelsByScope.getOrDefault(scope, List.of()).stream()
                     .filter(massCancel -> massCancel.event().requestId() == cancel.requestId())
                     .forEach(massCancel -> findings.verifyRule(
                             Rule.MASS_CANCEL_SPARES_LATER_ONES,

@@ -71,6 +71,10 @@ final class PendingRequests {
             entry.acceptanceReported = true;
             return entry;
         }
+
+        boolean isRepeatOfAcceptedCancel() {
+            return expiryNanos == Long.MAX_VALUE;
+        }
     }
 
     private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
@@ -234,6 +238,8 @@ final class PendingRequests {
                 : Protocol.isTransient(reason) && entry.uncertain;
         if (retry) {
             rejectedEntries.add(entry);
+        } else if (reason == Reason.REQUEST_ID_REUSED && entry.isRepeatOfAcceptedCancel()) {
+            entriesById.remove(requestId);
         } else {
             abandonEntry(entry, reason, detail);
         }

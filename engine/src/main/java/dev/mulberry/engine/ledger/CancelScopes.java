@@ -21,20 +21,21 @@ import dev.mulberry.engine.state.StateStore;
  * a covered posting is imported.
  */
 public final class CancelScopes extends RequestRows {
-    public static final long UNKNOWN_AGE = -1;
 
     /** Two clocks that may stamp differ by no more, so an event that is stamped later than this was accepted later. */
     private static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
-    private static final int RECENT_ID_COUNT = 8;
+    /** The first slots hold the latest mass cancels, newest first. */
+    private static final int RECENT_SLOT_COUNT = 8;
+
+    /** Each further slot merges the older mass cancels that one set of sites has logged. One that all have logged needs none. */
+    private static final int SLOT_COUNT = RECENT_SLOT_COUNT + (1 << MAX_SITE_COUNT) - 2;
+
     private static final int NOT_RECENT = -1;
 
     private static final RowLayout LAYOUT = createLayout();
 
-    /** The ids of the latest mass cancels, newest first, and the shard times at which this site applied them. */
-    private static final int RECENT_IDS = LAYOUT.addLongs(RECENT_ID_COUNT);
-
-    private static final int RECENT_NANOS = LAYOUT.addLongs(RECENT_ID_COUNT);
+    private static final int SLOT_IDS = LAYOUT.addLongs(SLOT_COUNT);
 
     /** By the site of a target: the exclusive cut-off, and the id of the mass cancel that set it. */
     private static final int CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
@@ -44,29 +45,21 @@ public final class CancelScopes extends RequestRows {
     /** Likewise, counting only the mass cancels that this site accepted. */
     private static final int LOCAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** By origin: the last mass cancel that has left the recent ones. It covers all that the origin's earlier ones do. */
-    private static final int OLD_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT);
+    /** By slot: the highest timestamp that it covers. */
+    private static final int SLOT_LIMITS = LAYOUT.addLongs(SLOT_COUNT);
 
-    private static final int OLD_IDS = LAYOUT.addLongs(MAX_SITE_COUNT);
-    private static final int OLD_LIMITS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    /** By site, then by slot: the index of the site's copy, or 0. A client that moves leaves several copies. */
+    private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * SLOT_COUNT);
 
-    /** By recent mass cancel: the highest timestamp that it covers. */
-    private static final int RECENT_LIMITS = LAYOUT.addLongs(RECENT_ID_COUNT);
-
-    /** By site, then by recent mass cancel: the index of the site's copy, or 0. A client that moves leaves several copies. */
-    private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * RECENT_ID_COUNT);
-
-    private final ShardClock clock;
     private final OriginLogs logs;
     private final Membership membership;
     private final int localSite;
 
-    /** The highest of all {@link #RECENT_LIMITS}. */
+    /** The highest of all {@link #SLOT_LIMITS}. */
     private final Scalar highestLimit;
 
-    CancelScopes(StateStore store, ShardClock clock, OriginLogs logs, Membership membership, int localSite) {
+    CancelScopes(StateStore store, OriginLogs logs, Membership membership, int localSite) {
         super(store, "cancelScopes", LAYOUT);
-        this.clock = clock;
         this.logs = logs;
         this.membership = membership;
         this.localSite = localSite;
@@ -77,25 +70,16 @@ public final class CancelScopes extends RequestRows {
         return findFirst(accountId, 0, instrumentId);
     }
 
-    /** Returns the shard time since this site applied the mass cancel {@code requestId}, or {@link #UNKNOWN_AGE}. */
-    public long findAgeNanos(int scope, long requestId) {
-        int recent = findRecent(scope, requestId);
-        return recent == NOT_RECENT ? UNKNOWN_AGE : clock.getShardTimeNanos() - table.get(scope, RECENT_NANOS + recent);
-    }
-
-    /** Returns whether this site knows the mass cancel {@code requestId}, and the log of {@code site} does not acknowledge it. */
-    public boolean isNewAtSite(int scope, long requestId, int site) {
-        int recent = findRecent(scope, requestId);
-        return recent != NOT_RECENT && !hasImportedCopy(scope, site, recent);
+    public boolean hasRecentId(int scope, long requestId) {
+        return findRecent(scope, requestId) != NOT_RECENT;
     }
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId) {
-        retireOldestRecent(scope);
+        mergeOldestRecent(scope);
         long limit = logs.getLastTimestamp(origin) + MAX_CLOCK_DIFFERENCE_NANOS;
-        prependRecent(scope, RECENT_IDS, requestId);
-        prependRecent(scope, RECENT_NANOS, clock.getShardTimeNanos());
-        prependRecent(scope, RECENT_LIMITS, limit);
+        prependRecent(scope, SLOT_IDS, requestId);
+        prependRecent(scope, SLOT_LIMITS, limit);
         highestLimit.set(Math.max(highestLimit.get(), limit));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             prependRecent(scope, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
@@ -106,9 +90,9 @@ public final class CancelScopes extends RequestRows {
     /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
     public void addCopy(int scope, int origin, long requestId) {
         raiseCutoff(scope, origin, logs.getLastTimestamp(origin), origin, requestId);
-        int recent = findRecent(scope, requestId);
-        if (recent != NOT_RECENT) {
-            table.set(scope, getCopyColumns(origin) + recent, logs.getLastIndex(origin));
+        int slot = findRecent(scope, requestId);
+        if (slot != NOT_RECENT) {
+            table.set(scope, getCopyColumns(origin) + slot, logs.getLastIndex(origin));
         }
     }
 
@@ -140,15 +124,9 @@ public final class CancelScopes extends RequestRows {
     public boolean coverLastEvent(int scope, int site) {
         long timestamp = logs.getLastTimestamp(site);
         boolean covered = false;
-        for (int origin = 0; scope != NO_ROW && origin < MAX_SITE_COUNT; origin++) {
-            if (timestamp <= table.get(scope, OLD_LIMITS + origin) && !hasImportedOld(scope, site, origin)) {
-                raiseCutoff(scope, site, timestamp, origin, table.get(scope, OLD_IDS + origin));
-                covered = true;
-            }
-        }
-        for (int recent = RECENT_ID_COUNT - 1; scope != NO_ROW && recent >= 0; recent--) {
-            if (timestamp <= table.get(scope, RECENT_LIMITS + recent) && !hasImportedCopy(scope, site, recent)) {
-                raiseCutoff(scope, site, timestamp, findOrigin(scope, recent), table.get(scope, RECENT_IDS + recent));
+        for (int slot = SLOT_COUNT - 1; scope != NO_ROW && slot >= 0; slot--) {
+            if (timestamp <= table.get(scope, SLOT_LIMITS + slot) && !hasImportedCopy(scope, site, slot)) {
+                raiseCutoff(scope, site, timestamp, findOrigin(scope, slot), table.get(scope, SLOT_IDS + slot));
                 covered = true;
             }
         }
@@ -180,22 +158,17 @@ public final class CancelScopes extends RequestRows {
     }
 
     private boolean hasImportedAll(int scope, int site) {
-        for (int recent = 0; recent < RECENT_ID_COUNT; recent++) {
-            if (table.get(scope, RECENT_IDS + recent) != 0 && !hasImportedCopy(scope, site, recent)) {
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            if (table.get(scope, SLOT_IDS + slot) != 0 && !hasImportedCopy(scope, site, slot)) {
                 return false;
             }
         }
-        return hasImportedOld(scope, site, Sites.getFirstPeer(site))
-                && hasImportedOld(scope, site, Sites.getSecondPeer(site));
+        return true;
     }
 
-    private boolean hasImportedOld(int scope, int site, int origin) {
-        return logs.getImportedIndex(site, origin) >= table.get(scope, OLD_INDEXES + origin);
-    }
-
-    private boolean hasImportedCopy(int scope, int site, int recent) {
+    private boolean hasImportedCopy(int scope, int site, int slot) {
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
-            long copyIndex = table.get(scope, getCopyColumns(origin) + recent);
+            long copyIndex = table.get(scope, getCopyColumns(origin) + slot);
             if (copyIndex > 0 && logs.getImportedIndex(site, origin) >= copyIndex) {
                 return true;
             }
@@ -204,35 +177,41 @@ public final class CancelScopes extends RequestRows {
     }
 
     private int findRecent(int scope, long requestId) {
-        for (int recent = 0; scope != NO_ROW && recent < RECENT_ID_COUNT; recent++) {
-            if (table.get(scope, RECENT_IDS + recent) == requestId) {
-                return recent;
+        for (int slot = 0; scope != NO_ROW && slot < RECENT_SLOT_COUNT; slot++) {
+            if (table.get(scope, SLOT_IDS + slot) == requestId) {
+                return slot;
             }
         }
         return NOT_RECENT;
     }
 
     /** Returns a site that logged a copy: this one, if it did. */
-    private int findOrigin(int scope, int recent) {
+    private int findOrigin(int scope, int slot) {
         int origin = localSite;
-        while (table.get(scope, getCopyColumns(origin) + recent) == 0) {
+        while (table.get(scope, getCopyColumns(origin) + slot) == 0) {
             origin = (origin + 1) % MAX_SITE_COUNT;
         }
         return origin;
     }
 
-    private void retireOldestRecent(int scope) {
-        int oldest = RECENT_ID_COUNT - 1;
-        if (table.get(scope, RECENT_IDS + oldest) != 0) {
-            int origin = findOrigin(scope, oldest);
-            table.set(scope, OLD_IDS + origin, table.get(scope, RECENT_IDS + oldest));
-            raiseCell(scope, OLD_INDEXES + origin, table.get(scope, getCopyColumns(origin) + oldest));
-            raiseCell(scope, OLD_LIMITS + origin, table.get(scope, RECENT_LIMITS + oldest));
+    private void mergeOldestRecent(int scope) {
+        int oldest = RECENT_SLOT_COUNT - 1;
+        int origins = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            origins |= table.get(scope, getCopyColumns(site) + oldest) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        int slot = oldest + origins;
+        if (origins != Sites.EMPTY_SET && slot < SLOT_COUNT) {
+            table.set(scope, SLOT_IDS + slot, table.get(scope, SLOT_IDS + oldest));
+            raiseCell(scope, SLOT_LIMITS + slot, table.get(scope, SLOT_LIMITS + oldest));
+            for (int site = 0; site < MAX_SITE_COUNT; site++) {
+                raiseCell(scope, getCopyColumns(site) + slot, table.get(scope, getCopyColumns(site) + oldest));
+            }
         }
     }
 
     private void prependRecent(int scope, int firstColumn, long value) {
-        for (int column = firstColumn + RECENT_ID_COUNT - 1; column > firstColumn; column--) {
+        for (int column = firstColumn + RECENT_SLOT_COUNT - 1; column > firstColumn; column--) {
             table.set(scope, column, table.get(scope, column - 1));
         }
         table.set(scope, firstColumn, value);
@@ -243,7 +222,7 @@ public final class CancelScopes extends RequestRows {
     }
 
     private static int getCopyColumns(int site) {
-        return COPY_INDEXES + site * RECENT_ID_COUNT;
+        return COPY_INDEXES + site * SLOT_COUNT;
     }
 
     private void raiseCutoff(int scope, int site, long throughTimestamp, int origin, long requestId) {

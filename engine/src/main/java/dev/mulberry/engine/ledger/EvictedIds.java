@@ -34,23 +34,25 @@ final class EvictedIds {
     /** Has one range per account. Most accounts never need a second range. */
     private final Table accounts;
 
+    private final int rangeColumn;
     private final KeyedRows rangeLists;
     private final ShardClock clock;
 
     /** The ascending, inclusive bounds of the list being changed. */
     private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
 
-    EvictedIds(StateStore store, Table accounts, ShardClock clock) {
+    /** Uses the two columns of {@code accounts} from {@code rangeColumn}. */
+    EvictedIds(StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock) {
         this.accounts = accounts;
-        store.addMergedTable("evictedIds.singleRanges", accounts, RequestTable.EVICTED_RANGE, 2);
-        rangeLists = new KeyedRows(store, "evictedIds.rangeLists", LAYOUT);
+        this.rangeColumn = rangeColumn;
+        rangeLists = new KeyedRows(store, name + ".rangeLists", LAYOUT);
         this.clock = clock;
     }
 
     boolean containsId(int accountId, long requestId) {
-        long high = accounts.get(accountId, RequestTable.EVICTED_RANGE + HIGH);
+        long high = accounts.get(accountId, rangeColumn + HIGH);
         if (high != HAS_RANGE_LIST) {
-            return requestId <= high && requestId >= accounts.get(accountId, RequestTable.EVICTED_RANGE + LOW);
+            return requestId <= high && requestId >= accounts.get(accountId, rangeColumn + LOW);
         }
         int rangeCount = loadRanges(rangeLists.findRow(accountId, 0));
         int range = findFirstRangeReaching(requestId, rangeCount);
@@ -58,11 +60,11 @@ final class EvictedIds {
     }
 
     void addId(int accountId, long requestId) {
-        long high = accounts.get(accountId, RequestTable.EVICTED_RANGE + HIGH);
-        long low = high == 0 ? requestId : accounts.get(accountId, RequestTable.EVICTED_RANGE + LOW);
+        long high = accounts.get(accountId, rangeColumn + HIGH);
+        long low = high == 0 ? requestId : accounts.get(accountId, rangeColumn + LOW);
         if (high == 0 || (high != HAS_RANGE_LIST && isOneSequence(high, requestId) && isOneSequence(requestId, low))) {
-            accounts.set(accountId, RequestTable.EVICTED_RANGE + LOW, Math.min(low, requestId));
-            accounts.set(accountId, RequestTable.EVICTED_RANGE + HIGH, Math.max(high, requestId));
+            accounts.set(accountId, rangeColumn + LOW, Math.min(low, requestId));
+            accounts.set(accountId, rangeColumn + HIGH, Math.max(high, requestId));
             return;
         }
         int row = rangeLists.findRow(accountId, 0);
@@ -71,7 +73,7 @@ final class EvictedIds {
             bounds[LOW] = low;
             bounds[HIGH] = high;
             saveRanges(row, 1);
-            accounts.set(accountId, RequestTable.EVICTED_RANGE + HIGH, HAS_RANGE_LIST);
+            accounts.set(accountId, rangeColumn + HIGH, HAS_RANGE_LIST);
         }
         insertIntoList(row, requestId);
     }

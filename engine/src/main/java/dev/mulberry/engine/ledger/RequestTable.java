@@ -48,8 +48,8 @@ public final class RequestTable {
 
     private static final int HIGHEST_ID = 0;
     private static final int HIGHEST_EVICTED_ID = 1;
-    static final int EVICTED_RANGE = 2;
-    static final int ACCOUNT_WIDTH = 4;
+    private static final int EVICTED_RANGE = 2;
+    private static final int ACCOUNT_WIDTH = 4;
 
     /** A value is the index of the request's first event above a fingerprint of its arguments. */
     private static final int FINGERPRINT_BITS = 20;
@@ -101,7 +101,8 @@ public final class RequestTable {
         entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable("requestTable.accounts", ACCOUNT_WIDTH);
         highestMassCancelId = store.createScalar("requestTable.highestMassCancelId");
-        evictedIds = new EvictedIds(store, accounts, clock);
+        evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock);
+        store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
         this.controls = controls;
         this.clock = clock;
         this.logs = logs;

@@ -40,7 +40,7 @@ public record ShardState(
         Transitions transitions = new Transitions(store);
         Escrow escrow = new Escrow(store, postings, transitions, site);
         Controls controls = new Controls(store);
-        CancelScopes cancelScopes = new CancelScopes(store, clock, logs, membership, site);
+        CancelScopes cancelScopes = new CancelScopes(store, logs, membership, site);
         WorkBudget budget = new WorkBudget();
         return new ShardState(
                 settings,

@@ -147,7 +147,7 @@ public final class Withdrawals {
         return scopes.coversEvent(scope, site, timestamp, onlyIfAcceptedHere) ? scope : NO_ROW;
     }
 
-    /** A scope that can cover nothing more only recognizes repeats. That matters most for a scope of all instruments. */
+    /** A scope of all instruments stays, so that no other account can evict its recent ids. */
     private void evictNextScope() {
         if (!evictionScan.isActive()) {
             evictionScan.restart();

@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.MassCancelIds;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 
@@ -22,6 +23,7 @@ public final class MassCancels {
     private final ShardState state;
     private final Withdrawals withdrawals;
     private final CancelScopes scopes;
+    private final MassCancelIds ids;
     private final EventLog log;
     private final WithdrawalSweep sweep;
     private final Rules3MassCancels rules3MassCancels;
@@ -30,25 +32,24 @@ public final class MassCancels {
         this.state = state;
         withdrawals = state.withdrawals();
         scopes = withdrawals.getScopes();
+        ids = new MassCancelIds(state);
         this.log = log;
         this.sweep = sweep;
         this.rules3MassCancels = rules3MassCancels;
     }
 
-    /**
-     * Returns whether this site has applied {@code request}. The client library repeats a mass cancel of any age when it reconnects.
-     * Otherwise an old id is taken for a new request, because a program that always uses one id must not be ignored.
-     */
-    boolean isRepeat(Request request, boolean afterReconnection) {
+    /** Returns whether this site has applied {@code request}, however long ago. */
+    boolean isRepeat(Request request) {
         // A withdrawal that was deferred under rules version 3 has become a mass cancel of its target's instrument.
-        return isRepeatInScope(request, request.instrumentId, afterReconnection)
-                || isRepeatInScope(request, ALL_INSTRUMENTS, afterReconnection);
+        return isApplied(request.accountId, request.requestId, request.instrumentId)
+                || isApplied(request.accountId, request.requestId, ALL_INSTRUMENTS);
     }
 
-    private boolean isRepeatInScope(Request request, int instrumentId, boolean afterReconnection) {
-        long ageNanos = scopes.findAgeNanos(scopes.findScope(request.accountId, instrumentId), request.requestId);
-        return ageNanos != CancelScopes.UNKNOWN_AGE
-                && (afterReconnection || ageNanos <= state.settings().requestRetentionNanos());
+    /** Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be wrong. */
+    boolean mayBeEvicted(Request request) {
+        return request.requestId != UNSOLICITED
+                && ids.mayBeEvicted(request.accountId, request.requestId)
+                && !isRepeat(request);
     }
 
     void acceptRequest(Request request, boolean afterReconnection) {
@@ -57,7 +58,7 @@ public final class MassCancels {
         } else if (request.requestId == UNSOLICITED) {
             withdrawKnownRows(request.accountId);
             logWithdrawal(request.accountId);
-        } else if (!isRepeat(request, afterReconnection)) {
+        } else if (!isRepeat(request)) {
             logRequest(request, afterReconnection);
         }
     }
@@ -83,16 +84,27 @@ public final class MassCancels {
             onImportedPosting(origin, event);
         } else if (event.getType() == EventType.MASS_CANCELLED) {
             int scope = withdrawals.findOrCreateScope(event.getAccountId(), event.getInstrumentId());
-            if (scopes.isNewAtSite(scope, event.getRequestId(), origin)) {
+            if (isApplied(event.getAccountId(), event.getRequestId(), event.getInstrumentId())) {
                 scopes.addCopy(scope, origin, event.getRequestId());
             } else {
-                scopes.addMassCancel(scope, origin, event.getRequestId());
+                addMassCancel(scope, origin, event.getRequestId());
             }
             sweep.startSweep(event.getAccountId());
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
             scopes.addWithdrawal(withdrawals.findOrCreateScope(event.getAccountId(), ALL_INSTRUMENTS), origin, event);
             sweep.startSweep(event.getAccountId());
         }
+    }
+
+    /** The scope's own ids outlast any number of mass cancels of other accounts. */
+    private boolean isApplied(int accountId, long requestId, int instrumentId) {
+        return scopes.hasRecentId(scopes.findScope(accountId, instrumentId), requestId)
+                || ids.containsId(accountId, requestId, instrumentId);
+    }
+
+    private void addMassCancel(int scope, int origin, long requestId) {
+        scopes.addMassCancel(scope, origin, requestId);
+        ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
     }
 
     /** A session that outlives an upgrade repeats a mass cancel of the older rules, which keeps its meaning. */
@@ -104,7 +116,7 @@ public final class MassCancels {
         }
         log.append(
                 log.beginAnswer(EventType.MASS_CANCELLED, request.accountId, request.requestId, request.instrumentId));
-        scopes.addMassCancel(
+        addMassCancel(
                 withdrawals.findOrCreateScope(request.accountId, request.instrumentId),
                 state.getLocalSite(),
                 request.requestId);

@@ -180,8 +180,10 @@ public final class RequestIntake {
 
     private void runMassCancel(boolean afterReconnection) {
         MassCancels massCancels = lifecycle.getMassCancels();
-        boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request, afterReconnection);
-        if (log.canAppend() || needsNoEvent) {
+        boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request);
+        if (massCancels.mayBeEvicted(request)) {
+            refuseRequest(Reason.REQUEST_ID_REUSED);
+        } else if (log.canAppend() || needsNoEvent) {
             massCancels.acceptRequest(request, afterReconnection);
         } else if (hasWithdrawalRules() && request.requestId == MassCancels.UNSOLICITED) {
             massCancels.withdrawKnownRows(request.accountId);

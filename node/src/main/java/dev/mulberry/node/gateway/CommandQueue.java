@@ -40,6 +40,9 @@ final class CommandQueue {
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
             "an earlier leader may have run the cancel, and the disk of this one is nearly full");
+    private static final Rejection MASS_CANCEL_EVICTED = new Rejection(
+            Reason.REQUEST_ID_REUSED,
+            "requestId is older than the mass cancels that the shard remembers, and may have been used; send a new id");
     private static final Map<Reason, Rejection> SHARD_REJECTIONS = new EnumMap<>(Reason.class);
 
     static {
@@ -170,6 +173,9 @@ final class CommandQueue {
             boolean uncertain = (reason == Reason.DISK_FULL || (reason == Reason.OVERLOADED && command.cancel))
                     && command.retransmitted;
             Rejection rejection = accountAtLimit ? ACCOUNT_AT_LIMIT : SHARD_REJECTIONS.get(reason);
+            if (reason == Reason.REQUEST_ID_REUSED && command.massCancel != null) {
+                rejection = MASS_CANCEL_EVICTED;
+            }
             context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection));
         }
     }

@@ -22,9 +22,6 @@ final class WithdrawalChecker {
     /** In place of an account, marks a close that cancels all postings. */
     private static final int ALL_ACCOUNTS = -1;
 
-    /** The repeat of a mass cancel runs again once its scope has had this many others. */
-    private static final int REMEMBERED_MASS_CANCEL_COUNT = 8;
-
     /** A mass cancel can commit seconds after it was stamped, and spares what was stamped over this much later. */
     private static final long MAX_LEAD_NANOS = 1_000_000_000;
 
@@ -128,19 +125,9 @@ final class WithdrawalChecker {
                 .forEach((massCancel, appliedSequence) -> require(
                         massCancel.requestId() != event.getRequestId()
                                 || !massCancel.hasScope(event.getAccountId(), event.getInstrumentId())
-                                || appliedSequence > start.sequence()
-                                || mayBeForgotten(massCancel),
+                                || appliedSequence > start.sequence(),
                         "%s ends a request that its site accepted after that mass cancel",
                         committed));
-    }
-
-    private boolean mayBeForgotten(MassCancel massCancel) {
-        return firstSequencesByMassCancel.keySet().stream()
-                        .filter(other -> other.shard() == massCancel.shard()
-                                && other.accountId() == massCancel.accountId()
-                                && other.instrumentId() == massCancel.instrumentId())
-                        .count()
-                > REMEMBERED_MASS_CANCEL_COUNT;
     }
 
     private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
