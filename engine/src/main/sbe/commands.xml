@@ -83,7 +83,7 @@
     <field name="instrumentId" id="3" type="int32"/>
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
     <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
-    <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of any age"/>
+    <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->

@@ -290,6 +290,11 @@ public final class SessionCore {
         }
 
         @Override
+        public boolean mayAwaitCancel() {
+            return hasSentCancel && !requests.isEmpty();
+        }
+
+        @Override
         public void onFrame(Frame frame) {
             switch (frame.getTemplateId()) {
                 case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));

@@ -35,6 +35,9 @@ final class SiteLinks implements GatewayLink.Owner {
 
         /** Reports that reconnecting cannot help. */
         void onPermanentFailure(MulberryException cause);
+
+        /** Returns false if no cancel is unanswered. */
+        boolean mayAwaitCancel();
     }
 
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -47,6 +50,9 @@ final class SiteLinks implements GatewayLink.Owner {
 
     /** A spare that is silent for this long, while the primary is too, gives way to another node. Shorter pauses cost no handshake. */
     private static final long SILENT_SPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Shortens that timeout while a cancel waits for a logon, which may already have taken {@link #FIRST_LOGON_TIMEOUT_NANOS}. */
+    private static final int CANCEL_LOGON_TIMEOUT_DIVISOR = 3;
 
     /** One node's refusal may come from its own stale data or bad certificate, so this many nodes must agree. */
     private static final int REFUSALS_UNTIL_FAILURE = 3;
@@ -328,7 +334,7 @@ final class SiteLinks implements GatewayLink.Owner {
                 return dueNanos;
             }
             spare = openLink();
-        } else if (suspect && active && spare.getSilenceNanos(nowNanos) > silentSpareTimeoutNanos) {
+        } else if (suspect && spare.getSilenceNanos(nowNanos) > getSpareTimeoutNanos()) {
             // The spare owes its logon or a heartbeat. If handshakes are merely slow, replacing it must not keep them
             // slow.
             silentSpareTimeoutNanos *= 2;
@@ -338,6 +344,14 @@ final class SiteLinks implements GatewayLink.Owner {
             spare.sendHeartbeat(nowNanos);
         }
         return Long.MAX_VALUE;
+    }
+
+    /** Thousands of sessions can await their logons together, so only those with a cancel start further handshakes. */
+    private long getSpareTimeoutNanos() {
+        if (active) {
+            return silentSpareTimeoutNanos;
+        }
+        return handler.mayAwaitCancel() ? silentSpareTimeoutNanos / CANCEL_LOGON_TIMEOUT_DIVISOR : Long.MAX_VALUE;
     }
 
     private long failOverIfSilent(GatewayLink current, long nowNanos) {

@@ -232,6 +232,20 @@ class RetryTest extends SessionFixture {
     }
 
     @Test
+    void onlyTheApplicationsOwnCopyOfAnEvictedMassCancelIsReported() {
+        sendRequest(MassCancel.ofAllInstruments(5));
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(5));
+        killActiveNode();
+        assertThat(site.getActive().requestIds).containsExactly(5L);
+        site.getActive().sendRejection(5, Reason.REQUEST_ID_REUSED);
+        assertEvents("accepted 5");
+
+        sendRequest(MassCancel.ofAllInstruments(5));
+        site.getActive().sendRejection(5, Reason.REQUEST_ID_REUSED);
+        assertEvents("accepted 5", "REQUEST_ID_REUSED 5");
+    }
+
+    @Test
     void aCancelWhoseOutcomeIsUnknownIsSentAgain() {
         sendRequest(new Cancel(2, BOND, 1));
         site.getActive().sendRejection(2, Reason.OUTCOME_UNKNOWN);

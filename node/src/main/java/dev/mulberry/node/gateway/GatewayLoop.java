@@ -100,7 +100,9 @@ public final class GatewayLoop implements ClientAcceptor {
             operatorRelay.onMessage(source, destination, buffer, offset, length);
         } else if (Address.getRole(source) == LoopRole.SHARD && Address.getIndex(source) < channels.size()) {
             ShardChannel channel = channels.get(Address.getIndex(source));
-            if (Address.getNodeId(source) != context.getNode().getNodeId()) {
+            // An announcement is no answer: it also reaches a node that cannot send.
+            if (schemaId == FeedBatchDecoder.SCHEMA_ID
+                    && Address.getNodeId(source) != context.getNode().getNodeId()) {
                 heartbeats.onPeerMessage();
             }
             try {

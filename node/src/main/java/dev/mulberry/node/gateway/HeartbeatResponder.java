@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is cut off from its site,
- * so a session with unanswered requests gets it only once another node has been heard. Without it, the client moves.
+ * so a session with unanswered requests gets it only once another node has answered. Without it, the client moves.
  */
 final class HeartbeatResponder {
     /** Several probe intervals, each of which a reachable leader answers. */

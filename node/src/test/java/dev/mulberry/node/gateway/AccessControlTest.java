@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -174,24 +175,8 @@ class AccessControlTest extends VenueFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 10, 182, 352, 462, 496})
     void tradesAfterFuzzedFeedMessages(int seed) {
-        boolean towardLeader = seed % 2 == 0;
-        SplittableRandom random = new SplittableRandom(1 + seed / 2);
-        UnaryOperator<byte[]> fuzzer =
-                bytes -> isFeedMessage(bytes) && random.nextInt(8) == 0 ? mutateBytes(bytes, random) : bytes;
-        venue.leaderInputFilter = towardLeader ? fuzzer : UnaryOperator.identity();
-        venue.gatewayInputFilter = towardLeader ? UnaryOperator.identity() : fuzzer;
-        for (int round = 0; round < 200; round++) {
-            FakeClient client =
-                    venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
-            // Query results pass through the gateway undecoded, so this client discards its input.
-            client.closed = true;
-            MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(client));
-            venue.runMillis(10);
-            client.disconnect();
-        }
+        fuzzMessages(seed, AccessControlTest::isFeedMessage);
 
-        venue.leaderInputFilter = UnaryOperator.identity();
-        venue.gatewayInputFilter = UnaryOperator.identity();
         // A mutated subscription id is well-formed, and makes a leader refuse the lower ids that follow it.
         IntStream.range(0, FakeVenue.SHARD_COUNT)
                 .forEach(shardId -> venue.getLeader(FakeVenue.SITE_A, shardId).electLeader());
@@ -204,6 +189,19 @@ class AccessControlTest extends VenueFixture {
         venue.runMillis(10);
         assertThat(newTrader.getReportTypes()).containsExactly(FILL);
         assertThat(newDealer.getReportTypes()).containsExactly(POSTED, FILL);
+    }
+
+    /** A mutated term in an announcement is well-formed and hides all later leaders, so this cannot demand a trade. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 5, 7, 9})
+    void stopsNoLoopOnFuzzedMessagesOfAnyKind(int seed) {
+        fuzzMessages(seed, _ -> true);
+
+        FakeClient client = venue.connect("a1", "trader-2");
+        client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(7));
+        venue.runMillis(5);
+        assertThat(client.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence))
+                .containsExactly(7L);
     }
 
     @Test
@@ -219,6 +217,28 @@ class AccessControlTest extends VenueFixture {
         venue.leaderInputFilter = failingTransport;
         assertThatThrownBy(() -> trader.queryBook(0, 0)).as("at the gateway").isSameAs(bug);
         assertThat(trader.reasons).isEmpty();
+    }
+
+    /** Mutates the selected messages to the leaders if {@code seed} is even, and otherwise those to the gateways. */
+    private void fuzzMessages(int seed, Predicate<byte[]> selector) {
+        boolean towardLeader = seed % 2 == 0;
+        SplittableRandom random = new SplittableRandom(1 + seed / 2);
+        UnaryOperator<byte[]> fuzzer =
+                bytes -> selector.test(bytes) && random.nextInt(8) == 0 ? mutateBytes(bytes, random) : bytes;
+        venue.leaderInputFilter = towardLeader ? fuzzer : UnaryOperator.identity();
+        venue.gatewayInputFilter = towardLeader ? UnaryOperator.identity() : fuzzer;
+        for (int round = 0; round < 200; round++) {
+            FakeClient client =
+                    venue.openConnection("a1").logOn("dealer-2", SECRET).subscribeFromStart();
+            // Query results pass through the gateway undecoded, so this client discards its input.
+            client.closed = true;
+            MESSAGES.subList(2, MESSAGES.size()).forEach(message -> message.accept(client));
+            venue.runMillis(10);
+            client.disconnect();
+        }
+
+        venue.leaderInputFilter = UnaryOperator.identity();
+        venue.gatewayInputFilter = UnaryOperator.identity();
     }
 
     private static boolean isFeedMessage(byte[] bytes) {

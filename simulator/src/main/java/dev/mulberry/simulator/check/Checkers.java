@@ -29,6 +29,7 @@ public final class Checkers {
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
     private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
+    private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -103,6 +104,7 @@ public final class Checkers {
                                 new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event)));
             }
             withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
+            stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
         }
 
@@ -141,6 +143,7 @@ public final class Checkers {
             requestChecker.checkCommit(committed);
             escrowChecker.checkCommit(committed);
             answerChecker.checkCommit(committed);
+            stoppedPostingChecker.checkCommit(getViewKey(), committed);
             withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine());
         }
 

@@ -14,9 +14,12 @@ import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,22 +237,34 @@ class ReplicationScenarioTest extends Scenario {
     void everyNodeIsReadyAsSoonAsAPlannedHandoverHasEnded() {
         openMarket(ClusterSettings.DEFAULT);
 
+        Scheduler scheduler = simulation.getCluster().getScheduler();
+        List<Duration> announcementDelays = new ArrayList<>();
+
         for (String successor : List.of("a2", "a3", "a1")) {
             SimulatedNode leader = awaitLeader("a");
+            long startNanos = scheduler.getNowNanos();
             simulation.runUntil(
                     "the leader accepts the handover",
                     () -> getRaftGroup(leader.getName()).transferLeadership(NodeId.parseName(successor)));
             leader.getShard(0).requestPoll();
             simulation.runUntil(
                     "the successor leads", () -> getNode(successor).getShard(0).isLeader());
+            long electedNanos = scheduler.getNowNanos();
             simulation.runUntil(
                     "every node has heard from the successor",
                     () -> simulation.getNodes("a").stream()
                             .allMatch(
                                     node -> getRaftGroup(node.getName()).getLeaderId() == NodeId.parseName(successor)));
+            announcementDelays.add(Duration.ofNanos(scheduler.getNowNanos() - electedNanos));
 
+            assertThat(Duration.ofNanos(electedNanos - startNanos)).isLessThan(Duration.ofMillis(60));
             assertThat(simulation.getNodes("a")).allMatch(node -> node.getNode().isReady());
         }
+        // One simulated message in a hundred takes up to 4.5 ms.
+        assertThat(announcementDelays)
+                .filteredOn(delay -> delay.toMillis() >= 2)
+                .hasSizeLessThan(2)
+                .allMatch(delay -> delay.toMillis() < 5);
     }
 
     private SimulatedClient openMarket(ClusterSettings settings) {

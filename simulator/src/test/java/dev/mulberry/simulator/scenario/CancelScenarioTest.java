@@ -1,0 +1,83 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.protocol.PostingState;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Cancels that are repeated late, or that overtake their log. */
+class CancelScenarioTest extends Scenario {
+    private static final int SITE_C = 2;
+
+    @Test
+    void lateRetryOfAMassCancelSparesLaterPostings() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<MassCancel> massCancel = cancelAll(dealer);
+        postOffer(dealer, 90);
+        runForMillis(29_000);
+
+        simulation.awaitOutcome(dealer.repeat(massCancel));
+
+        assertThat(buy(connectTrader("a"), 90)).isEqualTo(90);
+    }
+
+    @Test
+    void reconnectionAfterManyMassCancelsOfAnotherSessionSparesLaterPostings() {
+        startCluster();
+        SimulatedClient idleDealer = connectDealer("a");
+        SimulatedClient activeDealer = simulation.connectAccount(idleDealer.getAccount(), "b");
+        activeDealer.setLastRequestId(1_000_000);
+        runForMillis(300);
+        cancelAll(idleDealer);
+        runForMillis(300);
+        for (int count = 0; count < 20; count++) {
+            cancelAll(activeDealer);
+        }
+        postOffer(activeDealer, 90);
+
+        idleDealer.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
+        runForMillis(1000);
+
+        assertThat(buy(connectTrader("a"), 90)).isEqualTo(90);
+    }
+
+    @Test
+    void retirementKeepsASurvivorsCancelThatOvertookItsLog() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        SimulatedClient trader = connectTrader("b");
+        TrackedRequest<Post> posting = postOffer(dealer, 90);
+        destroySite("c");
+        runForMillis(5000);
+        Predicate<Message> batches = Links.oneWay("a", "b").and(Scenario::isEventBatch);
+        Fault heldVote = simulation.getNetwork().holdMessages(batches);
+        runCommand("a", "site.retire", "c");
+        runForMillis(1500);
+        dropMessages(batches);
+        dealer.cancel(posting);
+        runForMillis(500);
+        assertThat(readQuota("b").state()).isEqualTo(PostingState.CANCEL_PENDING);
+        assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isEqualTo(ShardEngine.NO_CUTOFF);
+
+        heldVote.heal();
+        runForMillis(500);
+
+        assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
+        assertThat(buyLocally(trader, 1)).isZero();
+    }
+
+    private TrackedRequest<MassCancel> cancelAll(SimulatedClient dealer) {
+        return simulation.awaitOutcome(dealer.send(id -> new MassCancel(id, getInstrument())));
+    }
+}
