@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.stream.LongStream;
@@ -80,14 +81,33 @@ class MassCancelTest extends VenueFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void anOldIdIsARepeatOnlyOnAResumedConnection(boolean resumed) {
+    void anOldIdIsARepeatOnAnyConnection(boolean resumed) {
         sendMassCancel(dealer, 3);
         dealer.post(4, 0, 30);
         venue.runMillis(21_000);
         FakeClient second = venue.openConnection("a1").logOn("dealer-1", SECRET);
         sendMassCancel(resumed ? second.resumeFrom(dealer) : second.subscribe(0, false), 3);
 
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(resumed ? 1 : 0);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
+    }
+
+    @Test
+    void anEvictedIdIsRefusedAndNeverAccepted() {
+        for (long requestId = 3; requestId < 33_000; requestId++) {
+            long massCancelId = requestId;
+            dealer.sendMessage(
+                    new MassCancelEncoder(),
+                    request -> request.requestId(massCancelId).instrumentId(-1));
+            venue.runMillis(requestId % 4 == 0 ? 1 : 0);
+        }
+        dealer.post(33_000, 0, 30);
+        FakeClient second = venue.connect("a1", "dealer-1");
+
+        sendMassCancel(second, 3);
+
+        assertThat(second.reasons).containsOnly(Reason.REQUEST_ID_REUSED);
+        assertThat(second.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
     }
 
     @Test
