@@ -105,7 +105,9 @@ public final class Outcomes {
             return;
         }
         reasons[index] = (byte) response.reason.value();
-        if (response.reason != Reason.OUTCOME_UNKNOWN && response.isOutcome()) {
+        // In a CANCELLED report this reason describes the target's past. The cancel itself is final.
+        boolean isUncertain = response.reason == Reason.OUTCOME_UNKNOWN && type != ReportType.CANCELLED;
+        if (!isUncertain && response.isOutcome()) {
             finalNanos[index] = nanos;
             setFlag(index, REJECTED, type == ReportType.REJECTED);
             setFlag(index, UNLOGGED, isUnlogged);

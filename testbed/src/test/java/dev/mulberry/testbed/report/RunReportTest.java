@@ -85,6 +85,16 @@ class RunReportTest {
     }
 
     @Test
+    void countsFinalCancelOfForgottenTargetAsAnswered() throws IOException {
+        Request cancel = venue.sendDealerRequest(
+                Terms.createCancel(venue.postOffer(10, 0).requestId()));
+        venue.addFinalReport(cancel, ReportType.CANCELLED).reason = Reason.OUTCOME_UNKNOWN;
+        venue.rejectRequest(venue.sendOrder(SITE_A, 1), Reason.OUTCOME_UNKNOWN);
+
+        assertFigure(writeReport(), "/unanswered_count", 1);
+    }
+
+    @Test
     void measuresStallOnlyWhileRequestsWait() throws IOException {
         venue.advanceMillis(900);
         Request order = venue.sendOrder(SITE_A, 1);
