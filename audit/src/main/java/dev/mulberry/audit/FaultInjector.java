@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -70,16 +71,31 @@ final class FaultInjector {
         repeatSteps(steps, seed, duration);
     }
 
-    /** Restarts one whole site after another, as an upgrade does, with load before, between and after them. */
-    Upgrade restartSites(Duration duration) throws InterruptedException {
+    /**
+     * Restarts one whole site after another, as an upgrade does, with link faults before, during and after that. The links stay up
+     * only while the sites agree on the new rules.
+     */
+    Upgrade restartSites(long seed, Duration duration) throws InterruptedException, ExecutionException {
         Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
-        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-            Thread.sleep(interval);
-            listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
-            startNodes(listNodes(site));
+        RandomGenerator random = new SplittableRandom(seed);
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> restarts = executor.submit(() -> {
+                for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+                    Thread.sleep(interval);
+                    listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
+                    startNodes(listNodes(site));
+                }
+                return null;
+            });
+            executor.shutdown();
+            while (!executor.awaitTermination(random.nextLong(100, 10_000), TimeUnit.MILLISECONDS)) {
+                injectLinkFault(random);
+            }
+            restarts.get();
         }
-        Upgrade upgrade = new Upgrade(Observation.readWallNanos() + RULES_NEGOTIATION_TIMEOUT.toNanos());
-        Thread.sleep(interval);
+        Thread.sleep(RULES_NEGOTIATION_TIMEOUT);
+        Upgrade upgrade = new Upgrade(Observation.readWallNanos());
+        repeatSteps(List.of(this::injectLinkFault), seed, interval);
         return upgrade;
     }
 

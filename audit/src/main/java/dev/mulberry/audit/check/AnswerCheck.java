@@ -91,7 +91,9 @@ final class AnswerCheck {
             case TARGET_CLOSED -> executedIds.contains(targetId) || rejectedIds.contains(targetId);
             // During an upgrade, a node of release 0.4.0 gives this reason without a total, and then it proves nothing.
             case UNKNOWN_TARGET ->
-                !executedIds.contains(targetId) || report.filledQuantity() == Protocol.UNKNOWN_QUANTITY;
+                !executedIds.contains(targetId)
+                        || (report.filledQuantity() == Protocol.UNKNOWN_QUANTITY
+                                && shard.incidents().precedesUpgradeEnd(report.timestamp()));
             case OUTCOME_UNKNOWN -> report.filledQuantity() == Protocol.UNKNOWN_QUANTITY;
             default -> false;
         };

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +30,13 @@ final class PostingCheck {
     /** Fills that traders were told of, and that were then lost with their site. */
     private long voidFilledQuantity;
 
-    /** What the dealer added by posts and amends that were lost with their site. Only void fills can have used it. */
-    private long voidIssuedQuantity;
+    private final List<Long> voidAmendQuantities = new ArrayList<>();
 
-    private PostingCheck(ShardRecord shard, Findings findings, RequestTrace posting) {
+    /** The lowest total that any request named, and so a lower bound of the total before each amend. */
+    private long minRequestedQuantity;
+
+    private PostingCheck(ShardRecord shard, Findings findings, RequestTrace posting, long postedQuantity) {
+        minRequestedQuantity = postedQuantity;
         this.shard = shard;
         this.findings = findings;
         this.posting = posting;
@@ -41,41 +45,55 @@ final class PostingCheck {
     static void checkPostings(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById) {
         Map<Long, PostingCheck> checksById = new HashMap<>();
         tracesById.forEach((requestId, trace) -> {
-            if (trace.getRequest() instanceof Post) {
-                checksById.put(requestId, new PostingCheck(shard, findings, trace));
+            if (trace.getRequest() instanceof Post post) {
+                checksById.put(requestId, new PostingCheck(shard, findings, trace, post.quantity()));
             }
         });
-        // A lost site may have executed a request, and sold from it, without the dealer receiving the answer.
         for (RequestTrace trace : tracesById.values()) {
-            if (shard.wasRetired(trace.getFirstCopy().site())
-                    && trace.getAnswers().isEmpty()) {
-                if (trace.getRequest() instanceof Post post) {
-                    Objects.requireNonNull(checksById.get(post.requestId())).voidIssuedQuantity += post.quantity();
-                } else if (trace.getRequest() instanceof Amend amend) {
-                    Objects.requireNonNull(checksById.get(amend.targetRequestId())).voidIssuedQuantity +=
-                            amend.quantity();
-                }
-            } else if (trace.getRequest() instanceof Amend amend && wasPendingButNotAmended(trace)) {
+            if (trace.getRequest() instanceof Amend amend && amend.quantity() != Protocol.UNCHANGED) {
                 PostingCheck check = Objects.requireNonNull(checksById.get(amend.targetRequestId()));
-                int home = check.posting.getFirstCopy().site();
-                check.voidIssuedQuantity += shard.wasRetired(home) ? amend.quantity() : 0;
+                check.minRequestedQuantity = Math.min(check.minRequestedQuantity, amend.quantity());
+                if (check.mayBeLostWithHome(trace)) {
+                    check.voidAmendQuantities.add(amend.quantity());
+                }
             }
         }
         checksById.values().forEach(check -> check.checkPosting(tracesById));
     }
 
-    private static boolean wasPendingButNotAmended(RequestTrace amend) {
-        List<ReportType> types = amend.getAnswers().stream()
-                .map(answer -> answer.report().type())
+    /** A lost home may have executed a request, and sold from it, without the dealer receiving the answer. */
+    private boolean mayBeLostWithHome(RequestTrace request) {
+        int home = posting.getFirstCopy().site();
+        if (!shard.wasRetired(home)) {
+            return false;
+        }
+        List<Report> answers =
+                request.getAnswers().stream().map(Received::report).toList();
+        List<Report> homeAnswers = answers.stream()
+                .filter(answer -> answer.eventId().origin() == home)
                 .toList();
-        return types.contains(ReportType.AMEND_PENDING) && !types.contains(ReportType.AMENDED);
+        if (homeAnswers.isEmpty()) {
+            return request.getFirstCopy().site() == home
+                    || answers.stream().anyMatch(answer -> answer.type() == ReportType.AMEND_PENDING);
+        }
+        return homeAnswers.stream()
+                .anyMatch(answer -> shard.isVoid(answer.eventId()) && answer.type() != ReportType.REJECTED);
+    }
+
+    /** Returns the most that the posts and amends which were lost with their site can have added. Only void fills can have used it. */
+    private long computeVoidIssuedQuantity() {
+        long increase = voidAmendQuantities.stream()
+                .mapToLong(quantity -> quantity - minRequestedQuantity)
+                .sum();
+        return increase + (mayBeLostWithHome(posting) ? ((Post) posting.getRequest()).quantity() : 0);
     }
 
     private void checkPosting(Map<Long, RequestTrace> tracesById) {
+        long voidIssuedQuantity = computeVoidIssuedQuantity();
         for (Received received : posting.reports()) {
             Report report = received.report();
             if (shard.isVoid(report.eventId())) {
-                applyVoidReport(report);
+                voidFilledQuantity += report.isFill() ? report.quantity() : 0;
             } else {
                 applyReport(report, tracesById);
             }
@@ -87,14 +105,6 @@ final class PostingCheck {
                     Rule.NO_LOST_INVENTORY,
                     filledQuantity + inDoubtQuantity >= finalQuantity,
                     () -> "sold " + filledQuantity + " of " + finalQuantity + " in " + posting);
-        }
-    }
-
-    private void applyVoidReport(Report report) {
-        switch (report.type()) {
-            case FILL -> voidFilledQuantity += report.quantity();
-            case POSTED, AMENDED -> voidIssuedQuantity += report.quantity();
-            default -> {}
         }
     }
 

@@ -115,9 +115,10 @@ final class SessionCheck {
     }
 
     /** For one event, a node of release 0.4.0 reports UNKNOWN_TARGET without a total, and a later one OUTCOME_UNKNOWN. */
-    private static boolean isSameReport(Report first, Report second) {
+    private boolean isSameReport(Report first, Report second) {
         return first.equals(second)
                 || (first.eventId().equals(second.eventId())
+                        && shard.incidents().precedesUpgradeEnd(first.timestamp())
                         && isInconclusiveCancel(first)
                         && isInconclusiveCancel(second));
     }

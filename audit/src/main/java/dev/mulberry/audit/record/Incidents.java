@@ -25,6 +25,11 @@ public record Incidents(
     /** Until {@code endWallNanos}, the sites could match by the rules of the previous release. */
     public record Upgrade(long endWallNanos) {}
 
+    /** Returns whether a node or the rules of the previous release may have been in use at {@code wallNanos}. */
+    public boolean precedesUpgradeEnd(long wallNanos) {
+        return upgrades.stream().anyMatch(upgrade -> wallNanos <= upgrade.endWallNanos());
+    }
+
     public Incidents() {
         this(
                 new CopyOnWriteArrayList<>(),

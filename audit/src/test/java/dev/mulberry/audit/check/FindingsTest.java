@@ -368,8 +368,9 @@ class FindingsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void acceptsVoidFillBeyondPostingOnlyAfterIncreaseWasForwardedToLostHome(boolean forwarded) {
+    @CsvSource({"false, 12, false", "true, 12, true", "true, 13, false"})
+    void acceptsVoidFillBeyondPostingOnlyWithinIncreaseForwardedToLostHome(
+            boolean forwarded, long fillQuantity, boolean valid) {
         Post post = builder.addPosting(SITE_C, 10);
         if (forwarded) {
             Amend amend = builder.sendRequest(builder.dealer, SITE_A, Amend.ofQuantity(++builder.nowNanos, post, 12));
@@ -381,9 +382,29 @@ class FindingsTest {
                     12,
                     Protocol.UNKNOWN_QUANTITY);
         }
-        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 12), post));
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, fillQuantity), post));
 
-        assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!forwarded);
+        assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!valid);
+    }
+
+    @Test
+    void acceptsUnknownTargetWithoutTotalOnlyBeforeAnUpgradeHasEnded() {
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+        cancelWithReason(order, Reason.UNKNOWN_TARGET, Protocol.UNKNOWN_QUANTITY);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.CANCEL_REASON_IS_TRUE);
+
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void detectsRepeatedMassCancelAfterManyOthersOfItsScope() {
+        for (long requestId = 1; requestId <= 20; requestId++) {
+            builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), requestId, 0);
+        }
+        cancelPostingByEarlierMassCancel();
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_SPARES_LATER_ONES);
     }
 
     /** The switch is exhaustive, so a new rule does not compile without a corruption. */
