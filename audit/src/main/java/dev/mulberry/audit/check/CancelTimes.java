@@ -1,22 +1,23 @@
 package dev.mulberry.audit.check;
 
+import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The earliest timestamp at which one site may have stopped filling each posting. The history does not show that moment in two cases:
+ * The earliest timestamp at which one site may have stopped filling each posting. That can precede the posting's own cancel events:
  *
  * <ul>
+ *   <li>A mass cancel or a cancel-on-disconnect stops its targets at once, and another cancel or a fill can end one of them first.
  *   <li>In a run that starts on 0.4.0, another site's cancel that overtakes its log takes effect without an event.
- *   <li>A mass cancel can cover a posting that is stamped after it, and another cancel or a fill can end that posting first.
  * </ul>
  */
 final class CancelTimes {
@@ -24,30 +25,29 @@ final class CancelTimes {
 
     private record Scope(int accountId, int instrumentId) {}
 
-    private record AccountLog(int accountId, int origin) {}
+    private record ScopeAtSite(Scope scope, int origin) {}
 
-    private final Map<AccountLog, Queue<HistoryEvent>> unwithdrawnPostings = new HashMap<>();
     private final Map<PostingId, Long> timestampsByPosting = new HashMap<>();
-    private final Map<Scope, NavigableSet<Long>> massCancelTimestampsByScope = new HashMap<>();
+    private final Map<Scope, Deque<HistoryEvent>> massCancelsByScope = new HashMap<>();
+    private final Map<ScopeAtSite, Queue<HistoryEvent>> uncoveredPostings = new HashMap<>();
+    private final Map<Integer, BookFields> lastImportsBySite = new HashMap<>();
 
     CancelTimes(int site, List<HistoryEvent> history, boolean hasUpgrade) {
         for (HistoryEvent event : history) {
-            if (event.type().equals("CANCEL_PENDING") || event.type().equals("CANCELLED")) {
-                recordCancel(event, hasUpgrade && event.eventId().origin() != site ? MAX_LEAD_NANOS : 0);
-            } else if (event.type().equals("MASS_CANCELLED")) {
-                getMassCancelTimestamps(event.accountId(), event.book().instrumentId())
-                        .add(event.timestamp());
-            } else if (event.type().equals("POSTED")) {
-                getUnwithdrawnPostings(event.accountId(), event.eventId().origin())
-                        .add(event);
-            } else if (event.type().equals("ACCOUNT_WITHDRAWN")) {
-                applyWithdrawal(event);
-            }
-        }
-        for (HistoryEvent event : history) {
-            if (event.type().equals("POSTED")) {
-                applyFirstMassCancel(event, event.book().instrumentId());
-                applyFirstMassCancel(event, Protocol.ALL_INSTRUMENTS);
+            int origin = event.eventId().origin();
+            switch (event.type()) {
+                case "CANCEL_PENDING", "CANCELLED" -> {
+                    long leadNanos = hasUpgrade && origin != site ? MAX_LEAD_NANOS : 0;
+                    recordCancel(PostingId.ofTarget(event), event.timestamp() - leadNanos);
+                }
+                case "IMPORTED" -> lastImportsBySite.put(origin, event.book());
+                case "POSTED" -> {
+                    addPosting(event, new Scope(event.accountId(), event.book().instrumentId()));
+                    addPosting(event, new Scope(event.accountId(), Protocol.ALL_INSTRUMENTS));
+                }
+                case "MASS_CANCELLED" -> applyMassCancel(event);
+                case "ACCOUNT_WITHDRAWN" -> applyWithdrawal(event);
+                default -> {}
             }
         }
     }
@@ -56,33 +56,54 @@ final class CancelTimes {
         return timestampsByPosting.getOrDefault(posting, Long.MAX_VALUE) < timestamp;
     }
 
-    private void recordCancel(HistoryEvent cancel, long leadNanos) {
-        timestampsByPosting.merge(PostingId.ofTarget(cancel), cancel.timestamp() - leadNanos, Math::min);
+    private void addPosting(HistoryEvent posted, Scope scope) {
+        int origin = posted.eventId().origin();
+        getUncoveredPostings(scope, origin).add(posted);
+        getMassCancels(scope).stream()
+                .takeWhile(massCancel -> posted.timestamp() - massCancel.timestamp() <= MAX_LEAD_NANOS)
+                .filter(massCancel -> !hasApplied(origin, massCancel))
+                .forEach(massCancel -> recordCancel(PostingId.ofRequest(posted), massCancel.timestamp()));
+    }
+
+    private boolean hasApplied(int site, HistoryEvent event) {
+        int origin = event.eventId().origin();
+        BookFields lastImport = lastImportsBySite.get(site);
+        long importedIndex = lastImport == null ? 0 : lastImport.getImportedIndex(origin);
+        return origin == site || LogPosition.getIndex(event.eventId().position()) <= importedIndex;
+    }
+
+    private void applyMassCancel(HistoryEvent massCancel) {
+        Scope scope = new Scope(massCancel.accountId(), massCancel.book().instrumentId());
+        getMassCancels(scope).addFirst(massCancel);
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            coverPostings(getUncoveredPostings(scope, origin), Long.MAX_VALUE, massCancel);
+        }
     }
 
     private void applyWithdrawal(HistoryEvent withdrawal) {
+        Scope scope = new Scope(withdrawal.accountId(), Protocol.ALL_INSTRUMENTS);
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-            Queue<HistoryEvent> postings = getUnwithdrawnPostings(withdrawal.accountId(), origin);
-            long limit = withdrawal.book().getWithdrawalLimit(origin);
-            while (!postings.isEmpty() && postings.element().timestamp() < limit) {
-                timestampsByPosting.merge(PostingId.ofRequest(postings.remove()), withdrawal.timestamp(), Math::min);
-            }
+            coverPostings(
+                    getUncoveredPostings(scope, origin), withdrawal.book().getWithdrawalLimit(origin), withdrawal);
         }
     }
 
-    private Queue<HistoryEvent> getUnwithdrawnPostings(int accountId, int origin) {
-        return unwithdrawnPostings.computeIfAbsent(new AccountLog(accountId, origin), _ -> new ArrayDeque<>());
-    }
-
-    private void applyFirstMassCancel(HistoryEvent posted, int scopeInstrumentId) {
-        Long timestamp = getMassCancelTimestamps(posted.accountId(), scopeInstrumentId)
-                .ceiling(posted.timestamp() - MAX_LEAD_NANOS);
-        if (timestamp != null) {
-            timestampsByPosting.merge(PostingId.ofRequest(posted), timestamp, Math::min);
+    private void coverPostings(Queue<HistoryEvent> postings, long timestampLimit, HistoryEvent cause) {
+        while (!postings.isEmpty() && postings.element().timestamp() < timestampLimit) {
+            recordCancel(PostingId.ofRequest(postings.remove()), cause.timestamp());
         }
     }
 
-    private NavigableSet<Long> getMassCancelTimestamps(int accountId, int instrumentId) {
-        return massCancelTimestampsByScope.computeIfAbsent(new Scope(accountId, instrumentId), _ -> new TreeSet<>());
+    private void recordCancel(PostingId posting, long timestamp) {
+        timestampsByPosting.merge(posting, timestamp, Math::min);
+    }
+
+    private Queue<HistoryEvent> getUncoveredPostings(Scope scope, int origin) {
+        return uncoveredPostings.computeIfAbsent(new ScopeAtSite(scope, origin), _ -> new ArrayDeque<>());
+    }
+
+    /** Returns the mass cancels of {@code scope} so far, newest first. */
+    private Deque<HistoryEvent> getMassCancels(Scope scope) {
+        return massCancelsByScope.computeIfAbsent(scope, _ -> new ArrayDeque<>());
     }
 }

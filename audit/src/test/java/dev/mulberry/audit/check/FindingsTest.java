@@ -344,6 +344,16 @@ class FindingsTest {
         assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {SITE_A, SITE_B})
+    void detectsPassingOverPostingWhoseSiteHadAppliedTheMassCancel(int massCancelSite) {
+        builder.addEventWithoutReport(massCancelSite, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+        fillSecondPostingFirst(RecordBuilder.PRICE);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+
     @Test
     void demandsPriceProtectionOnlyAfterAnUpgradeHasEnded() {
         builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));

@@ -172,7 +172,7 @@ final class RecordBuilder {
         }
     }
 
-    private void addSiteEvent(int site, String type, List<BookFields.Item> items) {
+    void addSiteEvent(int site, String type, List<BookFields.Item> items) {
         BookFields fields = new BookFields(
                 BOND.id(),
                 null,
