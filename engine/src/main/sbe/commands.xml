@@ -84,6 +84,7 @@
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
     <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
+    <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->

@@ -281,6 +281,8 @@
   <sbe:message name="MassCancel" id="14">
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32" description="-1 for every instrument"/>
+    <field name="ageMillis" id="3" type="int64" sinceVersion="3"
+           description="For a repeat, at most the time since its MassCancelAccepted; otherwise 0"/>
   </sbe:message>
 
   <!--

@@ -154,10 +154,11 @@ public final class CommandWriter {
     }
 
     public int writeMassCancel(int accountId, long requestId, int instrumentId) {
-        return writeMassCancel(accountId, requestId, instrumentId, /* afterReconnection= */ false);
+        return writeMassCancel(accountId, requestId, instrumentId, /* afterReconnection= */ false, /* ageMillis= */ 0);
     }
 
-    public int writeMassCancel(int accountId, long requestId, int instrumentId, boolean afterReconnection) {
+    public int writeMassCancel(
+            int accountId, long requestId, int instrumentId, boolean afterReconnection, long ageMillis) {
         return massCancelEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
@@ -166,6 +167,7 @@ public final class CommandWriter {
                 .targetRequestId(0)
                 .atAllSites(encodeFlag(false))
                 .afterReconnection(encodeFlag(afterReconnection))
+                .ageMillis(ageMillis)
                 .limit();
     }
 

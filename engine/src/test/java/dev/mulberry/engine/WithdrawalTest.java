@@ -124,7 +124,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         sendMassCancel(site);
         site.offer(1, 90);
         site.nowNanos += 2 * site.engine.getSettings().requestRetentionNanos();
-        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, afterReconnection));
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, afterReconnection, 0));
 
         assertThat(site.buyLocally(2, 1)).isOne();
     }
@@ -147,6 +147,27 @@ class WithdrawalTest extends ThreeSiteFixture {
         site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + 2, INSTRUMENT));
         assertThat(site.buyLocally(HUGE_ID + 1, 1)).isZero();
         assertThat(site.refusals).hasSize(expectedRefusalCount).allMatch(Reason.REQUEST_ID_REUSED::equals);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repeatAtACutOffSiteCoversOnlyWhatTheFirstCopyDid(boolean deferred) {
+        venue.setIsolated(c.site, true);
+        c.offer(1, 90);
+        sendMassCancel(a);
+        venue.advance(2000);
+        c.offer(2, 90);
+        venue.advance(2000);
+
+        c.stamping = !deferred;
+        c.commit(c.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, true, 4000));
+        c.stamping = true;
+        c.runDueWork();
+
+        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        healSite(c);
+        advancePastRemoteCancelTimeout();
+        assertLiveCounts(1, 0);
     }
 
     @Test
@@ -177,7 +198,7 @@ class WithdrawalTest extends ThreeSiteFixture {
             site.buyLocally(requestId, 1);
         }
         site.offer(MASS_CANCEL_ID + 1, 90);
-        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, true));
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, ALL_INSTRUMENTS, true, 0));
 
         assertThat(site.buyLocally(1000, 1)).isOne();
     }

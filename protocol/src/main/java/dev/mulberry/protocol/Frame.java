@@ -46,8 +46,12 @@ public final class Frame {
 
     /** A sender of an older schema version omits the fields that were appended since. */
     private int getMinBlockLength(MessageDecoderFlyweight decoder) {
-        return decoder instanceof OrderDecoder && header.version() < OrderDecoder.priceProtectionBpsSinceVersion()
-                ? OrderDecoder.priceProtectionBpsEncodingOffset()
-                : decoder.sbeBlockLength();
+        if (decoder instanceof OrderDecoder && header.version() < OrderDecoder.priceProtectionBpsSinceVersion()) {
+            return OrderDecoder.priceProtectionBpsEncodingOffset();
+        }
+        if (decoder instanceof MassCancelDecoder && header.version() < MassCancelDecoder.ageMillisSinceVersion()) {
+            return MassCancelDecoder.ageMillisEncodingOffset();
+        }
+        return decoder.sbeBlockLength();
     }
 }

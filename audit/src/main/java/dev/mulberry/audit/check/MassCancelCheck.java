@@ -135,7 +135,9 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     /** Another site may have opened again before this one learnt of a close, so a close is checked for this site's postings. */
     private boolean isCovered(Application start, Application massCancel) {
-        long leadNanos = start.event().timestamp() - massCancel.event().timestamp();
+        long leadNanos = start.event().timestamp()
+                - massCancel.event().timestamp()
+                + TimeUnit.MILLISECONDS.toNanos(massCancel.event().book().ageMillis());
         if (isLocal(start.event())) {
             return start.sequence() < massCancel.sequence() && leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS;
         }

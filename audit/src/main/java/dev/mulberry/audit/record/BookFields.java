@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The further fields of a history event from which a site's book is rebuilt. A number that the event lacks is 0.
  *
  * @param site the recipient of a transfer
+ * @param ageMillis how long before this copy a mass cancel was first accepted
  */
 public record BookFields(
         int instrumentId,
@@ -25,6 +26,7 @@ public record BookFields(
         long timestampA,
         long timestampB,
         long timestampC,
+        long ageMillis,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */
     public record Item(int postingAccountId, long postingRequestId, long quantity) {}

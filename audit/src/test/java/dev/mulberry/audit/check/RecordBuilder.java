@@ -141,7 +141,7 @@ final class RecordBuilder {
     /** Adds a cancel-on-disconnect that covers the dealer's postings so far. */
     void addWithdrawal(int site) {
         long limit = ++nowNanos;
-        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, null);
+        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, 0, null);
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 limit,
@@ -185,6 +185,7 @@ final class RecordBuilder {
                 lastPositions[0],
                 lastPositions[1],
                 lastPositions[2],
+                0,
                 0,
                 0,
                 0,
@@ -336,6 +337,6 @@ final class RecordBuilder {
     }
 
     static BookFields createBookFields(long targetRequestId, long quantityA) {
-        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, null);
+        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
     }
 }

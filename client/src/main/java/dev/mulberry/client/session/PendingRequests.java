@@ -12,14 +12,11 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
-import dev.mulberry.protocol.RequestIdOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +78,7 @@ final class PendingRequests {
     private final Long2ObjectHashMap<Entry> openOrdersById = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Request> acceptedCancelsById = new Long2ObjectHashMap<>();
 
-    /** A mass cancel has no final report, but the next one of the same scope supersedes it. */
-    private final Map<Optional<Instrument>, Request> acceptedMassCancelsByScope = new LinkedHashMap<>();
+    private final AcceptedMassCancels acceptedMassCancels;
 
     /** Requests whose shard's stream has no known start yet. After a reconnection their reports would be skipped. */
     private final List<Entry> heldEntries = new ArrayList<>();
@@ -102,7 +98,13 @@ final class PendingRequests {
     private boolean subscribed;
     private boolean answered;
 
-    PendingRequests(Cursors cursors, RequestEncoder encoder, SessionOptions options, SessionListener listener) {
+    PendingRequests(
+            Cursors cursors,
+            RequestEncoder encoder,
+            SessionOptions options,
+            SessionListener listener,
+            LongSupplier nanoClock) {
+        acceptedMassCancels = new AcceptedMassCancels(nanoClock);
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         this.cursors = cursors;
         this.encoder = encoder;
@@ -209,11 +211,7 @@ final class PendingRequests {
         Entry entry = entriesById.remove(requestId);
         if (entry != null && entry.request instanceof MassCancel massCancel) {
             uncertainRequests.onMassCancelAccepted(massCancel);
-            acceptedMassCancelsByScope.merge(
-                    Optional.ofNullable(massCancel.instrument()),
-                    massCancel,
-                    (known, accepted) ->
-                            RequestIdOrder.isEarlier(accepted.requestId(), known.requestId()) ? known : accepted);
+            acceptedMassCancels.addMassCancel(massCancel);
             if (!entry.acceptanceReported) {
                 listener.onMassCancelAccepted(massCancel);
             }
@@ -267,12 +265,12 @@ final class PendingRequests {
             }
             entry.inFlight = false;
         }
-        repeatAcceptedCancels(acceptedMassCancelsByScope);
+        acceptedMassCancels.forEach(this::repeatAcceptedCancel);
     }
 
     void onSiteChanged() {
         onDisconnected();
-        repeatAcceptedCancels(acceptedCancelsById);
+        repeatAcceptedCancels();
         entriesById.values().forEach(entry -> entry.acceptanceReported = false);
         uncertainRequests.onSiteChanged();
         abandonRequests(request -> !request.isCancel(), "the session moved to another site");
@@ -285,7 +283,7 @@ final class PendingRequests {
         // A standby that was logged on while the site still accepted cancels is no replacement, and a partition leaves
         // thousands.
         if (logonNanos >= newestAcceptedCancelNanos) {
-            repeatAcceptedCancels(acceptedCancelsById);
+            repeatAcceptedCancels();
         }
         subscribed = subscribedToReports;
         heldEntries.clear();
@@ -358,10 +356,13 @@ final class PendingRequests {
     }
 
     /** A new connection may reach the replacement of a lost site, which knows nothing of the cancels that the site accepted. */
-    private void repeatAcceptedCancels(Map<?, Request> accepted) {
-        accepted.values()
-                .forEach(cancel -> entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel)));
-        accepted.clear();
+    private void repeatAcceptedCancels() {
+        acceptedCancelsById.values().forEach(this::repeatAcceptedCancel);
+        acceptedCancelsById.clear();
+    }
+
+    private void repeatAcceptedCancel(Request cancel) {
+        entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel));
     }
 
     private void recordCancelState(long requestId, @Nullable Entry entry, boolean terminal) {
@@ -417,11 +418,13 @@ final class PendingRequests {
     }
 
     private void writeEntry(Entry entry, FrameWriter writer) {
-        if (entry.request instanceof MassCancel) {
+        long ageMillis = 0;
+        if (entry.request instanceof MassCancel massCancel) {
+            ageMillis = acceptedMassCancels.getAgeMillis(massCancel);
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
         }
-        encoder.encodeRequest(entry.request, cursors, writer);
+        encoder.encodeRequest(entry.request, ageMillis, cursors, writer);
         entry.inFlight = true;
     }
 

@@ -22,7 +22,8 @@ final class RequestEncoder {
     private final OrderEncoder orderEncoder = new OrderEncoder();
     private final CancelEncoder cancelEncoder = new CancelEncoder();
 
-    void encodeRequest(Request request, Cursors cursors, FrameWriter writer) {
+    /** @param ageMillis the time since a mass cancel was first accepted, or 0 */
+    void encodeRequest(Request request, long ageMillis, Cursors cursors, FrameWriter writer) {
         if (request instanceof Order order) {
             encodeOrder(order, cursors, writer);
         } else if (request instanceof Amend amend) {
@@ -35,6 +36,7 @@ final class RequestEncoder {
             Instrument instrument = ((MassCancel) request).instrument();
             writer.endFrame(writer.beginFrame(new MassCancelEncoder())
                     .requestId(request.requestId())
+                    .ageMillis(ageMillis)
                     .instrumentId(instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id()));
         }
     }

@@ -80,7 +80,7 @@ public final class SessionCore {
         this.random = random;
         options.getResumeToken().requireCoverage(getShardMask());
         this.cursors = options.getResumeToken().createCursors();
-        this.requests = new PendingRequests(cursors, codecs.requests, options, listener);
+        this.requests = new PendingRequests(cursors, codecs.requests, options, listener, nanoClock);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
         this.cancelRelay = new CancelRelay(
                 options.getCancelRelayDelay(),

@@ -45,7 +45,9 @@ public enum EventField {
     /** By site, the timestamp below which its postings and orders are withdrawn. */
     TIMESTAMP_A,
     TIMESTAMP_B,
-    TIMESTAMP_C;
+    TIMESTAMP_C,
+    /** For the repeat of a mass cancel, the time since a site first accepted it. */
+    AGE_MILLIS;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};
     private static final EventField[] SITE_INDEXES = {INDEX_A, INDEX_B, INDEX_C};

@@ -1,6 +1,7 @@
 package dev.mulberry.engine.event;
 
 import static dev.mulberry.engine.event.EventField.ACCOUNT_ID;
+import static dev.mulberry.engine.event.EventField.AGE_MILLIS;
 import static dev.mulberry.engine.event.EventField.EPOCH;
 import static dev.mulberry.engine.event.EventField.FILLED_QUANTITY;
 import static dev.mulberry.engine.event.EventField.FLAGS;
@@ -107,7 +108,7 @@ public enum EventType {
     /** A mass cancel of rules versions 1 to 3, which covers the ids below its own. */
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
     /** Each site stops filling the targets when it applies this. Each then gets its own cancel events, with this request id. */
-    MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
+    MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, AGE_MILLIS),
     /** A mass cancel after a disconnection or a disable. It covers what the origin knew, and its cancel events have request id 0. */
     ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
     /** The origin's waiting orders expire. EPOCH counts the closes. */

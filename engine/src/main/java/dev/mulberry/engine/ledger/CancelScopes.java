@@ -12,6 +12,7 @@ import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What the mass cancels of each scope, which is an account and one or all instruments, have covered.
@@ -75,9 +76,9 @@ public final class CancelScopes extends RequestRows {
     }
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
-    public void addMassCancel(int scope, int origin, long requestId) {
+    public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
         mergeOldestRecent(scope);
-        long limit = logs.getLastTimestamp(origin) + MAX_CLOCK_DIFFERENCE_NANOS;
+        long limit = computeLimit(origin, ageMillis);
         prependRecent(scope, SLOT_IDS, requestId);
         prependRecent(scope, SLOT_LIMITS, limit);
         highestLimit.set(Math.max(highestLimit.get(), limit));
@@ -88,8 +89,13 @@ public final class CancelScopes extends RequestRows {
     }
 
     /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
-    public void addCopy(int scope, int origin, long requestId) {
-        raiseCutoff(scope, origin, logs.getLastTimestamp(origin), origin, requestId);
+    public void addCopy(int scope, int origin, long requestId, long ageMillis) {
+        raiseCutoff(
+                scope,
+                origin,
+                Math.min(computeLimit(origin, ageMillis), logs.getLastTimestamp(origin)),
+                origin,
+                requestId);
         int slot = findRecent(scope, requestId);
         if (slot != NOT_RECENT) {
             table.set(scope, getCopyColumns(origin) + slot, logs.getLastIndex(origin));
@@ -155,6 +161,11 @@ public final class CancelScopes extends RequestRows {
             }
         }
         return false;
+    }
+
+    /** Returns the highest timestamp that a mass cancel covers, if it is {@code ageMillis} older than the last event of {@code origin}. */
+    private long computeLimit(int origin, long ageMillis) {
+        return logs.getLastTimestamp(origin) - TimeUnit.MILLISECONDS.toNanos(ageMillis) + MAX_CLOCK_DIFFERENCE_NANOS;
     }
 
     private boolean hasImportedAll(int scope, int site) {

@@ -23,12 +23,13 @@ final class DeferredCancels {
     private static final int REQUEST_ID = 2;
     private static final int INSTRUMENT_ID = 3;
     private static final int TARGET_REQUEST_ID = 4;
+    private static final int AGE_MILLIS = 5;
 
     private final RowQueue queue;
     private final RowMeter meter;
 
     DeferredCancels(StateStore store) {
-        queue = new RowQueue(store, "deferredCancels.queue", TARGET_REQUEST_ID + 1);
+        queue = new RowQueue(store, "deferredCancels.queue", AGE_MILLIS + 1);
         meter = store.getRowMeter();
         meter.addPool(queue.getPool(), row -> queue.getInt(row, ACCOUNT_ID));
     }
@@ -48,6 +49,7 @@ final class DeferredCancels {
         queue.set(row, REQUEST_ID, cancel.requestId);
         queue.set(row, INSTRUMENT_ID, cancel.instrumentId);
         queue.set(row, TARGET_REQUEST_ID, cancel.targetRequestId);
+        queue.set(row, AGE_MILLIS, cancel.ageMillis);
     }
 
     /** Moves the oldest cancel into {@code cancel} and returns its kind. */
@@ -58,6 +60,7 @@ final class DeferredCancels {
                 queue.get(row, REQUEST_ID),
                 queue.getInt(row, INSTRUMENT_ID),
                 queue.get(row, TARGET_REQUEST_ID));
+        cancel.ageMillis = queue.get(row, AGE_MILLIS);
         meter.addRows(cancel.accountId, -1);
         return (int) queue.removeHead();
     }

@@ -85,9 +85,9 @@ public final class MassCancels {
         } else if (event.getType() == EventType.MASS_CANCELLED) {
             int scope = withdrawals.findOrCreateScope(event.getAccountId(), event.getInstrumentId());
             if (isApplied(event.getAccountId(), event.getRequestId(), event.getInstrumentId())) {
-                scopes.addCopy(scope, origin, event.getRequestId());
+                scopes.addCopy(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
             } else {
-                addMassCancel(scope, origin, event.getRequestId());
+                addMassCancel(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
             }
             sweep.startSweep(event.getAccountId());
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
@@ -102,8 +102,8 @@ public final class MassCancels {
                 || ids.containsId(accountId, requestId, instrumentId);
     }
 
-    private void addMassCancel(int scope, int origin, long requestId) {
-        scopes.addMassCancel(scope, origin, requestId);
+    private void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
+        scopes.addMassCancel(scope, origin, requestId, ageMillis);
         ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
     }
 
@@ -114,12 +114,13 @@ public final class MassCancels {
             rules3MassCancels.acceptRequest(request);
             return;
         }
-        log.append(
-                log.beginAnswer(EventType.MASS_CANCELLED, request.accountId, request.requestId, request.instrumentId));
+        log.append(log.beginAnswer(EventType.MASS_CANCELLED, request.accountId, request.requestId, request.instrumentId)
+                .set(EventField.AGE_MILLIS, request.ageMillis));
         addMassCancel(
                 withdrawals.findOrCreateScope(request.accountId, request.instrumentId),
                 state.getLocalSite(),
-                request.requestId);
+                request.requestId,
+                request.ageMillis);
         sweep.startSweep(request.accountId);
     }
 

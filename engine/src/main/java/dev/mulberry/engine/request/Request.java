@@ -25,6 +25,9 @@ final class Request {
     /** A posting's suspension timeout or an order's quota wait. */
     int timeoutMillis;
 
+    /** See {@link EventField#AGE_MILLIS}. */
+    long ageMillis;
+
     /** The timestamp of the event that made the request pending, or {@link #NOT_PENDING}. */
     long pendingTimestamp;
 
@@ -42,6 +45,7 @@ final class Request {
         quantity = 0;
         minQuantity = 0;
         timeoutMillis = 0;
+        ageMillis = 0;
         forwarder = 0;
         pendingTimestamp = NOT_PENDING;
         return this;

@@ -121,6 +121,7 @@ public final class RequestIntake {
                 command.requestId(),
                 command.instrumentId(),
                 hasAllFields ? command.targetRequestId() : 0);
+        request.ageMillis = hasAllFields ? Math.max(0, command.ageMillis()) : 0;
         if (!validateMassCancel()) {
             return;
         }

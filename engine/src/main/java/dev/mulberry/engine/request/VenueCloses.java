@@ -79,9 +79,9 @@ final class VenueCloses {
         int scope = state.withdrawals().findOrCreateScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS);
         if (closeNumber > knownPostingCloseCount.get()) {
             knownPostingCloseCount.set(closeNumber);
-            scopes.addMassCancel(scope, origin, closeNumber);
+            scopes.addMassCancel(scope, origin, closeNumber, /* ageMillis= */ 0);
         } else {
-            scopes.addCopy(scope, origin, closeNumber);
+            scopes.addCopy(scope, origin, closeNumber, /* ageMillis= */ 0);
         }
         if (origin == state.getLocalSite()) {
             loggedPostingCloseCount.set(closeNumber);

@@ -166,7 +166,8 @@ final class RequestHandler {
                 session.getAccount().id(),
                 requestId,
                 instrumentId,
-                massCancels.isAfterReconnection(session.getLastReceiveNanos()));
+                massCancels.isAfterReconnection(session.getLastReceiveNanos()),
+                massCancel.ageMillis());
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
         PendingCommand.MassCancelProgress progress = new PendingCommand.MassCancelProgress();
         progress.remainingShardCount = shardCount;

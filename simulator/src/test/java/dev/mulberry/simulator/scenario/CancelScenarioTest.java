@@ -53,6 +53,26 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
+    void moveToACutOffSiteSparesWhatWasPostedThereAfterTheMassCancel() {
+        startCluster();
+        SimulatedClient movingDealer = connectDealer("a");
+        SimulatedClient localDealer = simulation.connectAccount(movingDealer.getAccount(), "c");
+        localDealer.setLastRequestId(1_000_000);
+        dropMessages(Links.around("c"));
+        runForMillis(3000);
+        postOffer(localDealer, 7);
+        cancelAll(movingDealer);
+        runForMillis(2000);
+        postOffer(localDealer, 90);
+        runForMillis(29_000);
+
+        movingDealer.moveToSite("c", MovePolicy.ACCEPT_OLDER_STATE);
+        runForMillis(1000);
+
+        assertThat(buyLocally(connectTrader("c"), 100)).isEqualTo(90);
+    }
+
+    @Test
     void retirementKeepsASurvivorsCancelThatOvertookItsLog() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
