@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
+import java.util.Arrays;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,26 @@ class MassCancelTest extends VenueFixture {
         sendMassCancel(resumed ? second.resumeFrom(dealer) : second.subscribe(0, false), 3);
 
         assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
+    }
+
+    @Test
+    void acceptsTheShorterMassCancelOfSchemaVersion2() {
+        dealer.post(2, 0, 30);
+        venue.runMillis(2000);
+        dealer.outputFilter = frame -> {
+            UnsafeBuffer buffer = new UnsafeBuffer(Arrays.copyOf(frame, frame.length - Long.BYTES));
+            buffer.putInt(0, buffer.getInt(0) - Long.BYTES);
+            new MessageHeaderEncoder()
+                    .wrap(buffer, Integer.BYTES)
+                    .version(2)
+                    .blockLength(MassCancelEncoder.ageMillisEncodingOffset());
+            return buffer.byteArray();
+        };
+
+        sendMassCancel(dealer, 3);
+
+        assertThat(dealer.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test

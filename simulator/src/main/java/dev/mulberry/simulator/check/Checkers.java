@@ -76,6 +76,10 @@ public final class Checkers {
         return escrowChecker;
     }
 
+    WithdrawalChecker getWithdrawalChecker() {
+        return withdrawalChecker;
+    }
+
     RequestChecker getRequestChecker() {
         return requestChecker;
     }

@@ -197,6 +197,7 @@ public final class SessionChecker implements SessionListener {
 
     @Override
     public void onMassCancelAccepted(Request request) {
+        checkers.getWithdrawalChecker().recordAcceptance(new RequestKey(accountId, request.requestId()));
         getRequest(request.requestId()).markFinal(Reason.NONE);
     }
 

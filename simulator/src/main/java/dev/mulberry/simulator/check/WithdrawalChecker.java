@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Checks that a site fills nothing after it has applied a mass cancel, close, halt or disable that covers it, and that a mass cancel
@@ -38,6 +39,8 @@ final class WithdrawalChecker {
         final Map<MassCancel, Long> sequencesByMassCancel = new LinkedHashMap<>();
 
         final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
+        final Map<MassCancel, Long> ageMillisByMassCancel = new HashMap<>();
+
         long closeSequence;
     }
 
@@ -46,11 +49,16 @@ final class WithdrawalChecker {
     private final Map<ViewKey, View> views = new HashMap<>();
     private final Map<RequestKey, Start> starts = new HashMap<>();
     private final Map<MassCancel, Long> firstSequencesByMassCancel = new HashMap<>();
+    private final Map<RequestKey, Long> acceptanceSequences = new HashMap<>();
     private final RequestChecker requests;
     private long sequence;
 
     WithdrawalChecker(RequestChecker requests) {
         this.requests = requests;
+    }
+
+    void recordAcceptance(RequestKey massCancel) {
+        acceptanceSequences.putIfAbsent(massCancel, ++sequence);
     }
 
     /** Sees each event of any origin at every replica that applies it. */
@@ -106,12 +114,20 @@ final class WithdrawalChecker {
             if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
                 boolean wasLive = getStart(target).sequence() < firstSequencesByMassCancel.getOrDefault(massCancel, 0L)
                         && getStart(target).timestamp() - view.timestampsByMassCancel.getOrDefault(massCancel, 0L)
-                                <= MAX_LEAD_NANOS;
+                                <= computeMaxLeadNanos(view, massCancel, getStart(target));
                 boolean wasInFlight =
                         scopeAccountId != ALL_ACCOUNTS && requests.precedesInSession(target, massCancel.requestId());
                 require(!wasLive && !wasInFlight, "%s follows %s, which covers %s", committed, massCancel, target);
             }
         }
+    }
+
+    /** The age of a repeat spares only what started after the client had received the acceptance. */
+    private long computeMaxLeadNanos(View view, MassCancel massCancel, Start start) {
+        RequestKey key = new RequestKey(massCancel.accountId(), massCancel.requestId());
+        boolean followsAcceptance = start.sequence() > acceptanceSequences.getOrDefault(key, Long.MAX_VALUE);
+        long ageMillis = followsAcceptance ? view.ageMillisByMassCancel.getOrDefault(massCancel, 0L) : 0;
+        return MAX_LEAD_NANOS - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     }
 
     private void checkTargetPrecedes(CommittedEvent committed) {
@@ -132,6 +148,7 @@ final class WithdrawalChecker {
 
     private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
         getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, event.getTimestamp());
+        getView(viewKey).ageMillisByMassCancel.putIfAbsent(massCancel, event.get(EventField.AGE_MILLIS));
         firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
         getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
     }
