@@ -6,9 +6,10 @@ reasons are the existing `INVALID_PRICE`, `INVALID_QUANTITY` and `HALTED`, becau
 Checking requests is not enough for a lot size: ten lots of 100 were split into shares of 334, 333 and 333, which filled as odd lots. The
 engine now knows each lot size. It rounds splits, parks and pushes down, and requested quota up.
 
-**What remains.** With lots of 2 in a quarter of the simulator's seeds, 4 of 200 seeds still had odd quantities. A reclaimed reserve is
+**Reclaimed reserves.** With lots of 2 in a quarter of the simulator's seeds, 4 of 200 seeds still had odd quantities. A reclaimed reserve is
 halved by every site's ledger without an event. Sites learn a lot size at different moments, so rounding there would make their ledgers
-differ. The fix is to put the lot size into the `POSTED` event, which needs a new event type.
+differ. A lot size in `POSTED` would need a second type of that event in every reader. Instead a site logs `LOT_SIZE_SET` before its first posting
+under a new lot size, and every ledger keeps that size with the posting. The simulator's rule now has no exemption.
 
 **A failed attempt.** The rules were first appended to each row of `InstrumentList`. SBE allows that, but a hand-written client that assumed
 22-byte rows crashed. They are now a second group, sent only to clients of the schema that has it.

@@ -89,6 +89,13 @@ final class RandomVenueRun {
         return this;
     }
 
+    /** Gives one site a lot size that the others never learn. Their ledgers must agree nevertheless. */
+    RandomVenueRun withLotSize() {
+        TestSite site = venue.getSite(0);
+        site.commit(site.commands.writeInstrument(0, 0, /* lotSize= */ 2, /* delisted= */ false));
+        return this;
+    }
+
     /** Runs and checks everything, and returns the types of the events that occurred. */
     Set<EventType> run() {
         for (int step = 0; step < STEP_COUNT; step++) {

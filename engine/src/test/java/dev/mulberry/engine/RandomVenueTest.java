@@ -23,6 +23,9 @@ class RandomVenueTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             try {
                 reachedTypes.addAll(new RandomVenueRun(seed).run());
+                if (seed % 8 == 0) {
+                    reachedTypes.addAll(new RandomVenueRun(seed).withLotSize().run());
+                }
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError(
                         "replay with: mvn -pl engine -am test -Dtest=RandomVenueTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -DfirstSeed="

@@ -14,6 +14,7 @@ public enum EventFilter {
             "FRONTIER_MARKER",
             "TOMBSTONE_REMOVED",
             "TARGET_CHECKED",
+            "LOT_SIZE_SET",
             "QUOTA_REQUESTED",
             "TRANSFER",
             "PARK",

@@ -115,6 +115,8 @@ public enum EventType {
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */
     POSTINGS_WITHDRAWN(52, EPOCH),
+    /** QUANTITY is the lot size of the origin's later postings. */
+    LOT_SIZE_SET(53, INSTRUMENT_ID, QUANTITY),
     /** An amend is pending until SITE, the posting's home, executes it. */
     AMEND_REQUESTED(13, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, SITE),
     /** An amend is pending because the home's share does not cover it. Each site freezes the posting. */

@@ -47,6 +47,7 @@ public final class Escrow {
     private final Transitions transitions;
     private final Table table;
     private final SmallTable shardTotals;
+    private final PostingLots lots;
     private final int localSite;
     private final long[] weights = new long[SumTrees.WEIGHT_COUNT];
 
@@ -56,6 +57,11 @@ public final class Escrow {
         this.localSite = localSite;
         table = postings.getTable();
         shardTotals = store.createSmallTable("escrow.shardTotals", 1, BALANCE_COUNT);
+        lots = new PostingLots(store);
+    }
+
+    public PostingLots getLots() {
+        return lots;
     }
 
     /** Returns the posting, with all transitions applied, or {@code NO_ROW}. */
@@ -186,6 +192,7 @@ public final class Escrow {
 
     int openPosting(int origin, Event posted) {
         int posting = postings.createPosting(origin, posted);
+        lots.recordPosting(posting, origin, posted.getInstrumentId());
         table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
         issueQuantity(posting, posted.get(EventField.QUANTITY));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -297,10 +304,11 @@ public final class Escrow {
         }
     }
 
-    /** Halves a reserve between the custodian's peers, unless a half would be below the posting's minimum. */
+    /** Halves a reserve between the custodian's peers in whole lots, unless a half would be below the posting's minimum. */
     private void divideReserve(int posting, int custodian) {
         long reserve = getReserve(posting, custodian);
-        long half = reserve / 2 >= postings.getMinQuantity(posting) ? reserve / 2 : 0;
+        long roundedHalf = lots.roundDownToLot(posting, reserve / 2);
+        long half = roundedHalf >= postings.getMinQuantity(posting) ? roundedHalf : 0;
         moveBalance(posting, RESERVES + custodian, SHARES + Sites.getFirstPeer(custodian), reserve - half);
         moveBalance(posting, RESERVES + custodian, SHARES + Sites.getSecondPeer(custodian), half);
     }

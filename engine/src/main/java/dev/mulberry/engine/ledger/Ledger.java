@@ -41,6 +41,8 @@ final class Ledger {
                 pending.applyAcknowledgement(origin);
             }
             case POSTED -> applyPosted(origin, event);
+            case LOT_SIZE_SET ->
+                escrow.getLots().setLoggedLotSize(origin, event.getInstrumentId(), event.getInt(EventField.QUANTITY));
             case REPRICED, AMENDED -> applyAmended(origin, event);
             case REJECTED -> pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
             case AMEND_REQUESTED -> applyAmendRequested(origin, index, event);

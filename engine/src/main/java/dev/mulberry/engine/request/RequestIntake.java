@@ -69,6 +69,7 @@ public final class RequestIntake {
         request.quantity = postDecoder.quantity();
         request.minQuantity = postDecoder.minQuantity();
         request.timeoutMillis = postDecoder.suspendAfterSilenceMillis();
+        logLotSize();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
@@ -323,6 +324,18 @@ public final class RequestIntake {
                 request.timeInForce == TimeInForce.DAY.value());
         order.setProgress(0, request.quantity, Event.FLAG_FIRST);
         orderProcessor.submitOrder(order);
+    }
+
+    private void logLotSize() {
+        int instrumentId = request.instrumentId;
+        int lotSize = Math.max(1, state.controls().getInstruments().getLotSize(instrumentId));
+        if (lotSize != state.escrow().getLots().getLoggedLotSize(state.getLocalSite(), instrumentId)
+                && RequestRules.isValidId(instrumentId)
+                && log.canAppend()) {
+            log.append(log.beginEvent(EventType.LOT_SIZE_SET)
+                    .set(EventField.INSTRUMENT_ID, instrumentId)
+                    .set(EventField.QUANTITY, lotSize));
+        }
     }
 
     private void runPost() {
