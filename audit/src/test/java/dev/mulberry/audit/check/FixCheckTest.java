@@ -1,0 +1,26 @@
+package dev.mulberry.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FixCheckTest extends CheckFixture {
+    @Test
+    void acceptsFixBustOnlyOfFillThatHistoryLacks() {
+        builder.fix.bustFill();
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_FILLS_MATCH_HISTORY);
+
+        builder.fix.history.clear();
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void acceptsUnacknowledgedFixOrderOnlyIfItsCancelEndedIt() {
+        builder.fix.requests.add("35=D|11=8|54=1|38=2");
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);
+
+        builder.fix.requests.add("35=F|11=9|41=8|54=1");
+        builder.fix.answers.add("35=8|11=9|41=8|37=80|150=4|38=2|14=0|151=0");
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.mulberry.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Post;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MassCancelCheckTest extends CheckFixture {
+    @Test
+    void detectsLateTargetOfAMassCancelFromBeforeAnUpgrade() {
+        builder.addEventWithoutReport(SITE_A, "MASS_CANCEL_ACCEPTED", builder.dealer.accountId(), Long.MAX_VALUE, 0);
+        fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
+    }
+
+    @Test
+    void detectsFillAfterWithdrawal() {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addWithdrawal(SITE_A);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsFillAfterMassCancelOnlyIfPostingFollowsAnEarlierCopy(boolean hasEarlierCopy) {
+        if (hasEarlierCopy) {
+            builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        }
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(hasEarlierCopy ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
+    }
+
+    @Test
+    void detectsRepeatedMassCancelAfterManyOthersOfItsScope() {
+        for (long requestId = 1; requestId <= 20; requestId++) {
+            builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), requestId, 0);
+        }
+        cancelPostingByEarlierMassCancel();
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_SPARES_LATER_ONES);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.mulberry.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.audit.record.Incidents;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.protocol.ReportType;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PriorityCheckTest extends CheckFixture {
+    @Test
+    void acceptsPassingOverOnlyPostingWithWorsePrice() {
+        fillSecondPostingFirst(RecordBuilder.PRICE + 1);
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        fillSecondPostingFirst(RecordBuilder.PRICE - 1);
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+
+    @Test
+    void distinguishesPostingsOfTwoAccountsWithOneRequestId() {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addEventWithoutReport(SITE_A, "POSTED", /* accountId= */ 3, post.requestId(), RecordBuilder.PRICE - 1);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, true, false, true", "1100, true, false, false", "0, true, true, false", "0, false, false, false"})
+    void acceptsPassingOverPostingBeforeRemoteCancelOnlyBrieflyPermanentlyAndInAnUpgrade(
+            long delayMillis, boolean hasUpgrade, boolean filledLater, boolean valid) {
+        if (hasUpgrade) {
+            builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
+        }
+        builder.shareOfSiteA = 5;
+        Post first = builder.addPosting(SITE_A, 5);
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        if (filledLater) {
+            builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
+        }
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        builder.addDealerReport(SITE_B, ReportType.CANCELLED, 0, first.requestId(), 0, filledLater ? 1 : 0);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsPassingOverPostingOnlyAfterAWithdrawalThatCoversIt(boolean covered) {
+        builder.shareOfSiteA = 5;
+        builder.addWithdrawal(SITE_A);
+        Post first = builder.addPosting(SITE_A, 5);
+        if (covered) {
+            builder.addWithdrawal(SITE_A);
+        }
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.addDealerReport(SITE_A, ReportType.CANCELLED, 0, first.requestId(), 0, 0);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(covered ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, true", "1100, false"})
+    void acceptsPassingOverPostingOnlyIfMassCancelCanCoverIt(long delayMillis, boolean valid) {
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        fillSecondPostingFirst(RecordBuilder.PRICE);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SITE_A, SITE_B})
+    void detectsPassingOverPostingWhoseSiteHadAppliedTheMassCancel(int massCancelSite) {
+        builder.addEventWithoutReport(massCancelSite, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+        fillSecondPostingFirst(RecordBuilder.PRICE);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+
+    @Test
+    void detectsFillOfPassedOverPostingAfterRetirement() {
+        builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
+        builder.shareOfSiteA = 5;
+        Post first = builder.addPosting(SITE_A, 5);
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.addEventWithoutReport(SITE_A, "SITE_RETIRED", 0, 0, 0);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
+        builder.answerCancel(SITE_B, builder.sendCancel(SITE_B, first), ReportType.CANCELLED, 1);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+}
