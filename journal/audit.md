@@ -366,7 +366,7 @@ sold-out postings and the acceptance of a mass cancel. An early pass ran about 6
 
 ### False alarms, and the checker's changes
 
-Each was traced in the exported history, or in the FIX messages, before the checker changed. The reviewer made these changes, and nobody else has checked them.
+Each was traced in the exported history, or in the FIX messages, before the checker changed. The reviewer made these changes, and [another checked them](#a-second-review-of-those-changes).
 
 | Alarm | Cause | Change |
 |---|---|---|
@@ -380,6 +380,27 @@ Each was traced in the exported history, or in the FIX messages, before the chec
 | 20 oversells by void fills | The lost home had executed a forwarded increase, whose report nobody received. Its restarted nodes showed `AMENDED` just before those fills. Only the one printed posting was traced | Void fills may use such an increase. No run has used this change |
 
 The recorder of 0.4.0, which the upgrade run uses, was given equivalents of the first, fourth and fifth changes.
+
+### A second review of those changes
+
+This reviewer wrote none of them. Each tightening has a test with a corrupted record.
+
+| Change | Verdict |
+|---|---|
+| 1. Passing over a posting after a mass cancel or disconnection | **Too loose.** It excused any posting within 1 s after a mass cancel, even one whose site had already applied it. Now only one that it can cover; a disconnection has its own event |
+| 2. A mass cancel dates from its first copy | Sound. But the same check exempted a repeat after eight others of its scope, which hid a fault. That is removed, in the simulator too |
+| 3. Only the recorder's accounts count | Sound: their ids are unique, and only their answers are checked there |
+| 4. A cancel's answer counts for its FIX order | Sound: it needs `Canceled` or `Replaced` with that OrigClOrdID and one OrderID, and the order must still end |
+| 5. `UNKNOWN_TARGET` without a total | **Too loose.** It applied to runs without an upgrade. Now only to events before an upgrade's end |
+| 6. Price protection starts 3 s after an upgrade | Sound: the time is fixed, so a cluster that kept the old rules would fail |
+| 7. A retirement excuses a later fill | **Wrong.** The alarm was true: a site filled a posting that it had stopped for a cancel. The site now logs that cancel, and the excuse is gone |
+| 8. Void fills may use a forwarded increase | **Too loose.** It allowed the amend's whole total, also for a rejected amend or a new price. Now only the total less the lowest one requested, unless the home's answer survived |
+
+| Weakened test | Now |
+|---|---|
+| `ReplicationScenarioTest` | Two of three handovers must reach every node in 2 ms, and the third in 5 ms, because one simulated message can take 4.5 ms. The election has a new bound of 60 ms |
+| `AccessControlTest` | Mutates every kind of message again, with six seeds that include the former two, and demands a heartbeat afterwards |
+| The audit's upgrade | Cuts links again, which it had stopped when it changed to whole sites |
 
 ### Changed fault tests and checkers
 

@@ -39,6 +39,13 @@ reports the old one as `OUTCOME_UNKNOWN`. That also corrects old history, and up
 Not solved: a status query cannot tell an id that never ran from one whose events are all archived. The recipe holds within the
 retention period.
 
+## `OUTCOME_UNKNOWN` in a healthy run
+
+The benchmark counted about three cancels per run at the peak as unanswered. Replaying the hot shard's requests through three engines in virtual time gave
+two such answers in 91,953 cancels. The schedule is open loop, and cancels what its central book still holds. Both targets had sold out 12 and 15 s before, were
+over 30 s old, and had been followed by over 35,000 closed postings, of which a shard keeps 8,192. So the answer was true and final, and the dealer already had every fill.
+The benchmark was wrong to treat it like a rejection with that reason, and now counts it as answered.
+
 ## Checks
 
 `AnswerChecker` in the simulator catches each of four planted bugs with seed 1. Its first version failed 92 of 100 seeds, because it did

@@ -106,6 +106,21 @@ direction delayed a cancel by 3,500 ms. The increase of the timeout is now taken
 is an inference, because its record was not kept. A stall while the standby hangs too can still take 4.7 s.
 One audit with `site-restart.csv` and stalls, at 4,000 requests/s on one host, then delayed no cancel by more than 1.25 s.
 
+## A cancel 8.4 s late with groups of five
+
+Its session had just moved to a site with a wrong clock and two restarting nodes, and the record was not kept. `CancelDelayTest` moves 15 sessions into that
+situation, with seven faults of the two nodes. These are the worst latencies of 12 seeds before any fix:
+
+| Fault of both nodes | Latency | Cause |
+|---|---|---|
+| Restart, power loss or an empty disk | 59 ms | |
+| Isolation, or a cut of their input | 783 ms | |
+| Pause | 10,008 ms | Both of a session's connections hung before their logons, and a silent spare was replaced only beside an active connection. With groups of three, two hung nodes leave no leader, which had hidden this |
+| A cut of their output | Over 20 s | The nodes still heard leaders' announcements, and so kept echoing heartbeats |
+
+A session that holds a cancel now replaces that spare after 1 s, and only a leader's feed counts as contact. Every case takes under 3.5 s. The audit starts
+counting up to 2 s after a cancel was sent, so 10 s fits its 8.4 s. That its restarting nodes were slow to log on is an inference.
+
 ## A kill at the peak
 
 One unchecked run at 150,000 orders/s killed a node of a site that was not the hot one. The sessions and leaders had moved within

@@ -44,7 +44,21 @@ resent both, the post ran, and the mass cancel was a repeat. A resent request is
 
 The library repeats its last mass cancel of each scope at every reconnection, hours later and at any site. Without an id comparison that
 would empty the dealer's book, so each scope remembers eight ids. Remembering them for good has the opposite fault: a script that always
-sends id 1 would be accepted and ignored. An id therefore counts as a repeat for 20 s, and later only just after a resumed subscription.
+sends id 1 is accepted and ignored. So at first an id counted as a repeat for 20 s, and later only just after a resumed subscription.
+
+That was wrong. An audit saw a mass cancel end newer postings after 29 s. Its recorder retries old requests, which is the inferred cause; the request table,
+which was suspected, never held these ids. A repeat could run again in these ways, each of which now has a test.
+
+| Repeat | Fix |
+|---|---|
+| By the application, after 20 s | Age no longer counts. A fixed id is a repeat, as for every other request |
+| By the library, after eight mass cancels of another process; or after other accounts had evicted the scope | `MassCancelIds` keeps a shard's last 32,768, in at most 1 MiB. Orders cannot evict them |
+| At a cut-off site, whose copy after the heal covered what others had posted since the original | Older mass cancels were merged by one origin each. They are now merged by the set of sites that logged them |
+| At a cut-off site, where it ended that site's newer postings | The library sends the time since the acceptance, and the event carries it |
+
+An id beyond the table falls into ranges, which can hold an id that never ran. Running it may empty a book, and ignoring it may leave one trading, so it is refused.
+The reason is `REQUEST_ID_REUSED`, because released libraries retry a cancel's `OUTCOME_UNKNOWN` for ever. One case remains: a new session, or a client of 0.4.0,
+sends no age, so its repeat at a site that has not heard of the original runs there in full.
 
 Two sites can each log a copy. I first recorded only which sites had logged one. In 2 of 200 simulator seeds a third site learnt from one
 copy and accepted a posting, which the site of the other copy then cancelled. A scope now keeps the index of every copy.
