@@ -211,7 +211,7 @@ public final class ServerProcess {
         }
         NodeServer server = startedServer.join();
         // Only now, so that the warm-up and its compilation can use every CPU.
-        Posix.lowerCompilerPriority();
+        Posix.shortenAllTimeSlices();
         server.getLoops().assignCpus(chooseCpus());
         server.getLogWriter().assignCpus(configuration.cpus().logWriterCpus());
         server.getLoops().setBatchInterval(configuration.resources().batchInterval());

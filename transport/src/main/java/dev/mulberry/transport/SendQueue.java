@@ -2,7 +2,9 @@ package dev.mulberry.transport;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -32,7 +34,7 @@ public final class SendQueue {
     }
 
     private final UnsafeBuffer bytes = new UnsafeBuffer(ByteBuffer.allocateDirect(SLOT_COUNT * SLOT_BYTES));
-    private final @Nullable Owner[] owners = new Owner[SLOT_COUNT];
+    private final List<@Nullable Owner> owners = new ArrayList<>(Collections.nCopies(SLOT_COUNT, null));
     private final int[] lengths = new int[SLOT_COUNT];
     private final int[] sentLengths = new int[SLOT_COUNT];
     private final boolean[] followsUnreapedSend = new boolean[SLOT_COUNT];
@@ -55,6 +57,10 @@ public final class SendQueue {
         return submittedCount - completedCount.get();
     }
 
+    public boolean hasPublishedSends() {
+        return completedCount.get() < publishedCount.get();
+    }
+
     /** Hands the submitted sends to the sender. Called on the loop. */
     public void publishSends() {
         if (publishedCount.getPlain() != submittedCount) {
@@ -67,7 +73,7 @@ public final class SendQueue {
     public synchronized void completeSends() {
         for (long count = completedCount.get(); count < publishedCount.get(); completedCount.setRelease(++count)) {
             int slot = getSlot(count);
-            Owner owner = Objects.requireNonNull(owners[slot]);
+            Owner owner = Objects.requireNonNull(owners.get(slot));
             boolean blocked = !blockedOwners.isEmpty() && blockedOwners.remove(owner) && followsUnreapedSend[slot];
             sentLengths[slot] = blocked ? 0 : sendSlot(owner, slot);
             if (sentLengths[slot] < lengths[slot]) {
@@ -81,8 +87,8 @@ public final class SendQueue {
         for (long endCount = reapedCount == submittedCount ? reapedCount : completedCount.get();
                 reapedCount < endCount; ) {
             int slot = getSlot(reapedCount++);
-            Owner owner = Objects.requireNonNull(owners[slot]);
-            owners[slot] = null;
+            Owner owner = Objects.requireNonNull(owners.get(slot));
+            owners.set(slot, null);
             owner.onSendReaped(bytes, slot * SLOT_BYTES + sentLengths[slot], lengths[slot] - sentLengths[slot]);
         }
         return reapedCount < submittedCount;
@@ -100,7 +106,7 @@ public final class SendQueue {
     void submitSend(Owner owner, boolean hasUnreapedSend, DirectBuffer source, int offset, int length) {
         int slot = getSlot(submittedCount++);
         bytes.putBytes(slot * SLOT_BYTES, source, offset, length);
-        owners[slot] = owner;
+        owners.set(slot, owner);
         lengths[slot] = length;
         followsUnreapedSend[slot] = hasUnreapedSend;
     }

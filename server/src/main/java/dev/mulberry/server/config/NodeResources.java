@@ -50,7 +50,9 @@ public record NodeResources(
             // Smaller units halve the compilation time, and a branch that is taken for the first time discards less.
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000",
-            "-XX:LoopOptsCount=5");
+            "-XX:LoopOptsCount=5",
+            // These guesses fail under real load, and would discard the code of the order path.
+            "-XX:-UseTypeSpeculation");
 
     static int getDefaultShardLoopCount(int coreCount) {
         return Math.clamp((coreCount + 1) / 3, 1, MAX_LOOP_COUNT);

@@ -3,6 +3,7 @@ package dev.mulberry.server.loop;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.transport.SendQueue;
 import dev.mulberry.transport.TlsStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /** Takes over a gateway loop's writes to its clients while the loop has a backlog of input. Otherwise it sleeps. */
@@ -18,13 +19,14 @@ public final class SenderThread {
 
     private final Thread thread;
     private final SendQueue queue;
+    private final AtomicBoolean parked = new AtomicBoolean();
     private int readCount;
     private int writeCount;
     private volatile boolean running = true;
 
     SenderThread(String name) {
         thread = Thread.ofPlatform().daemon().name(name).unstarted(this::completeSends);
-        queue = new SendQueue(() -> LockSupport.unpark(thread));
+        queue = new SendQueue(this::wakeThread);
         thread.start();
     }
 
@@ -34,7 +36,9 @@ public final class SenderThread {
 
     /** Call before each write to a client. */
     public void prepareWrite(TlsStream stream) {
-        if (readCount >= MIN_READ_COUNT && queue.countUnfinishedSends() < MAX_UNFINISHED_SEND_COUNT) {
+        // One branch for both limits: the warm-up never reaches the second, and its first use would discard compiled
+        // code.
+        if (Math.min(readCount - MIN_READ_COUNT, MAX_UNFINISHED_SEND_COUNT - 1 - queue.countUnfinishedSends()) >= 0) {
             stream.useSendQueue(queue);
         }
         if (++writeCount % WRITES_PER_HANDOVER == 0) {
@@ -59,11 +63,22 @@ public final class SenderThread {
         LockSupport.unpark(thread);
     }
 
+    /** A second call to unpark a thread that is still waking would block the loop on that thread's mutex. */
+    private void wakeThread() {
+        if (parked.getAndSet(false)) {
+            LockSupport.unpark(thread);
+        }
+    }
+
     private void completeSends() {
         Posix.requestShortTimeSlice();
         while (running) {
             queue.completeSends();
-            LockSupport.park();
+            parked.set(true);
+            if (!queue.hasPublishedSends()) {
+                LockSupport.park();
+            }
+            parked.set(false);
         }
     }
 }

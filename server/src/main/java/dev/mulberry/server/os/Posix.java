@@ -9,7 +9,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -25,9 +24,10 @@ public final class Posix {
 
     private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
     private static final int SCHED_ATTR_BYTES = 48;
+    private static final int SCHED_NICE_OFFSET = 16;
     private static final int SCHED_RUNTIME_OFFSET = 24;
     private static final long SHORTEST_SLICE_NANOS = 100_000;
-    private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+    private static final int CURRENT_THREAD = 0;
 
     private Posix() {}
 
@@ -63,6 +63,10 @@ public final class Posix {
      * wakes, instead of waiting for milliseconds until that one's slice ends. It needs no privilege.
      */
     public static void requestShortTimeSlice() {
+        shortenTimeSlice(CURRENT_THREAD);
+    }
+
+    private static void shortenTimeSlice(int threadId) {
         Long callNumber = SCHED_SETATTR_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
         if (!isLinux() || callNumber == null) {
             return;
@@ -70,9 +74,12 @@ public final class Posix {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+            int nice = callFunction(
+                    "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId);
+            attributes.set(JAVA_INT, SCHED_NICE_OFFSET, nice);
             attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, SHORTEST_SLICE_NANOS);
             FunctionDescriptor descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
-            callFunction("syscall", descriptor, callNumber, 0L, attributes, 0L);
+            callFunction("syscall", descriptor, callNumber, (long) threadId, attributes, 0L);
         }
     }
 
@@ -83,18 +90,12 @@ public final class Posix {
         }
     }
 
-    /** Makes the optimizing compiler yield to the log writer. The quick one must not: a loop interprets until it is done. */
-    public static void lowerCompilerPriority() {
-        for (int threadId : listThreadIds(ProcessHandle.current().pid())) {
-            if (readThreadName(threadId).startsWith("C2 Compiler")) {
-                callFunction(
-                        "setpriority",
-                        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-                        PRIO_PROCESS,
-                        threadId,
-                        BACKGROUND_NICE_INCREMENT);
-            }
-        }
+    /**
+     * Gives every thread of this process the shortest time slice. A loop waits for the JVM's other threads at locks and
+     * safepoints, so none of them may wait long for a CPU. See journal/tail-latency.md.
+     */
+    public static void shortenAllTimeSlices() {
+        listThreadIds(ProcessHandle.current().pid()).forEach(Posix::shortenTimeSlice);
     }
 
     /** Returns the ids of a process's threads on Linux, and none elsewhere. */
@@ -108,15 +109,6 @@ public final class Posix {
 
     static boolean isLinux() {
         return "Linux".equals(System.getProperty("os.name"));
-    }
-
-    /** Returns the first 15 characters of the name, or none if the thread has ended. */
-    private static String readThreadName(int threadId) {
-        try {
-            return Files.readString(THREADS_DIRECTORY.resolve(threadId + "/comm"));
-        } catch (IOException _) {
-            return "";
-        }
     }
 
     static int callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {

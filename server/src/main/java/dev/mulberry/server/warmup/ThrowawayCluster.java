@@ -143,6 +143,11 @@ final class ThrowawayCluster implements PeerDirectory {
         servers.subList(servers.size() - 3, servers.size()).forEach(server -> pauseNode(server, SITE_PAUSE_DURATION));
     }
 
+    /** Resets the last node's connections, and leaves it down for the others to witness. */
+    void stopLastNode() throws IOException, InterruptedException {
+        servers.removeLast().stopThreads();
+    }
+
     /** Stops every node, and then throws if one of them had failed. */
     void stopNodes() throws IOException, InterruptedException, ExecutionException {
         handshakes.close();

@@ -53,11 +53,11 @@ public final class WarmUp {
     private static final Duration CLEANER_DELAY = Duration.ofMillis(300);
 
     /** One throwaway cluster, whose buffers are {@code bufferScale} times smaller than a real node's. */
-    record Round(int bufferScale, long logBytes, boolean hasPartition) {
+    record Round(int bufferScale, long logBytes, boolean hasOutages) {
         /** Reaches checkpoints, evictions and full queues within seconds. */
-        static final Round RARE_PATHS = new Round(512, 2 << 20, /* hasPartition= */ true);
+        static final Round RARE_PATHS = new Round(512, 2 << 20, /* hasOutages= */ true);
 
-        static final Round STEADY = new Round(16, 8 << 20, /* hasPartition= */ false);
+        static final Round STEADY = new Round(16, 8 << 20, /* hasOutages= */ false);
     }
 
     private WarmUp() {}
@@ -72,6 +72,8 @@ public final class WarmUp {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + resources.maxWarmUpTime().toNanos();
         try {
+            ClassPreloader.loadClasses();
+            LibraryWarmUp.runRareBranches();
             IoUtil.delete(scratchDirectory.toFile(), false);
             ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(
                     scratchDirectory, siteCount, resources.backgroundApply(), resources.logIoUring());
@@ -82,7 +84,7 @@ public final class WarmUp {
             }
             long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LOGGER.info("warmed up in {} ms with {} execution reports", elapsedMillis, reportCount);
-        } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+        } catch (IOException | ClassNotFoundException | ExecutionException | TimeoutException | RuntimeException e) {
             LOGGER.warn("the warm-up failed, so the first orders will be slow", e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -142,7 +144,7 @@ public final class WarmUp {
             int intervalCount = 0;
             do {
                 cluster.pauseNextNode();
-                if (++intervalCount == PARTITION_INTERVAL_NUMBER && round.hasPartition) {
+                if (++intervalCount == PARTITION_INTERVAL_NUMBER && round.hasOutages) {
                     cluster.pauseLastSite();
                     traffic.sendRequests(ThrowawayCluster.SITE_PAUSE_DURATION);
                 }
@@ -151,6 +153,10 @@ public final class WarmUp {
                 waitForCompiler(deadlineNanos);
             } while ((intervalCount < MIN_INTERVALS_PER_ROUND || traffic.getReportCount() < MIN_REPORTS_PER_ROUND)
                     && System.nanoTime() - deadlineNanos < 0);
+            if (round.hasOutages && System.nanoTime() - deadlineNanos < 0) {
+                cluster.stopLastNode();
+                traffic.sendRequests(INTERVAL);
+            }
             return previousReportCount + traffic.getReportCount();
         } finally {
             cluster.stopNodes();
