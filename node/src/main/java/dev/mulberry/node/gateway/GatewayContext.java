@@ -31,6 +31,7 @@ final class GatewayContext {
     private final Map<ClientResource, MemoryLimit> memoryLimits = new EnumMap<>(ClientResource.class);
     private final Int2ObjectHashMap<AccountUsage> usagesByAccountId = new Int2ObjectHashMap<>();
     private final FairScheduler scheduler = new FairScheduler();
+    private final ElectionGate electionGate = new ElectionGate();
     private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
     private static final long BATCH_INTERVAL_NANOS = 250_000;
@@ -101,6 +102,10 @@ final class GatewayContext {
         channelsToPoll |= 1L << shardId;
     }
 
+    void requestAllChannelPolls() {
+        channelsToPoll = -1L >>> (Long.SIZE - node.getTopology().getShardCount());
+    }
+
     boolean hasChannelsToPoll() {
         return channelsToPoll != 0;
     }
@@ -114,6 +119,10 @@ final class GatewayContext {
 
     FrameWriterPool getWriterPool() {
         return writerPool;
+    }
+
+    ElectionGate getElectionGate() {
+        return electionGate;
     }
 
     Pacer getPacer() {

@@ -150,12 +150,12 @@ public final class GatewayLoop implements ClientAcceptor {
     }
 
     private void pollChannels(long nowNanos) {
-        long shardMask = context.takeChannelsToPoll();
+
         if (nowNanos >= channelDeadlineNanos) {
             channelDeadlineNanos = NO_DEADLINE;
-            shardMask = -1L >>> (Long.SIZE - channels.size());
+            context.requestAllChannelPolls();
         }
-        for (; shardMask != 0; shardMask &= shardMask - 1) {
+        for (long shardMask = context.takeChannelsToPoll(); shardMask != 0; shardMask &= shardMask - 1) {
             ShardChannel channel = channels.get(Long.numberOfTrailingZeros(shardMask));
             channelDeadlineNanos = Math.min(channelDeadlineNanos, channel.poll(nowNanos, partialReachability));
         }

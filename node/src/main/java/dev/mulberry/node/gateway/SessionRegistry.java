@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
 final class SessionRegistry {
@@ -133,7 +132,7 @@ final class SessionRegistry {
         boolean wasBlocked = !session.acceptsReports();
         session.setReportLimitBytes(frame.decode(new LimitReportsDecoder()).limitBytes());
         if (wasBlocked) {
-            IntStream.range(0, channels.size()).forEach(context::requestChannelPoll);
+            context.requestAllChannelPolls();
         }
     }
 

@@ -138,6 +138,9 @@ final class ShardChannel {
 
     void onPeerDisconnected(int nodeId) {
         if (nodeId == leaderNodeId) {
+            if (isEstablished()) {
+                context.getElectionGate().onLeaderDisconnected(shardId, context.getNowNanos());
+            }
             resubscribe();
         }
     }
@@ -157,6 +160,8 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
+            context.getElectionGate().onLeaderAnswered(shardId);
+            context.requestAllChannelPolls();
 
             context.getSubscribedSessions().forEach(this::writePresence);
         }
@@ -182,7 +187,9 @@ final class ShardChannel {
                     nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
         }
         if (isEstablished()) {
-            reports.getReplays().writeRequests(batch);
+            if (context.getElectionGate().isOpen(nowNanos)) {
+                reports.getReplays().writeRequests(batch);
+            }
             commands.writeCommands(batch);
         }
         boolean waiting =
