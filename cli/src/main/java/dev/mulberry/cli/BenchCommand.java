@@ -139,7 +139,8 @@ final class BenchCommand implements Callable<Integer> {
         if (threadCount > 0) {
             return threadCount;
         }
-        return Math.max(1, workloadOptions.getConnectionCount() <= cpuCount ? Math.ceilDiv(cpuCount, 8) : cpuCount / 4);
+        return Math.max(
+                1, workloadOptions.getConnectionCount() <= cpuCount ? Math.ceilDiv(cpuCount, 8) : cpuCount * 2 / 7);
     }
 
     private void rejectCombinations(String option, List<String> incompatibleOptions) {

@@ -37,6 +37,11 @@ final class ShardControlService implements ShardService {
     }
 
     @Override
+    public boolean listensAsFollower() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return ControlMessage.SCHEMA_ID;
     }

@@ -8,8 +8,11 @@ final class LoadEstimator {
     /** Added to every group, so that a quiet site is balanced by count and its noise moves nothing. */
     static final double IDLE_BYTES_PER_SECOND = 100_000;
 
-    /** Long enough to ignore a burst, and short enough to give a hot shard room in the first seconds of an open. */
+    /** Long enough to ignore the noise of a steady load. */
     private static final double SMOOTHING_SECONDS = 5;
+
+    /** A sample above this many times the estimate is no noise. It counts at once, so a hot shard gets room early in an open. */
+    private static final double SURGE_FACTOR = 2;
 
     /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */
     private static final double LONG_TERM_SMOOTHING_SECONDS = 1800;
@@ -29,8 +32,11 @@ final class LoadEstimator {
     double estimateLoad(int leaderId, long appliedBytes, long nowNanos) {
         if (leaderId == previousLeaderId && appliedBytes >= previousAppliedBytes) {
             double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
-            bytesPerSecond = (bytesPerSecond * SMOOTHING_SECONDS + (appliedBytes - previousAppliedBytes))
-                    / (SMOOTHING_SECONDS + seconds);
+            double sampleBytes = (double) (appliedBytes - previousAppliedBytes);
+            boolean isSurge = sampleBytes > SURGE_FACTOR * (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
+            bytesPerSecond = isSurge
+                    ? sampleBytes / seconds
+                    : (bytesPerSecond * SMOOTHING_SECONDS + sampleBytes) / (SMOOTHING_SECONDS + seconds);
             longTermBytesPerSecond +=
                     (bytesPerSecond - longTermBytesPerSecond) * seconds / (LONG_TERM_SMOOTHING_SECONDS + seconds);
         }

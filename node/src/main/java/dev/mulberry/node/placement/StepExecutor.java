@@ -29,6 +29,11 @@ final class StepExecutor implements ShardService {
     }
 
     @Override
+    public boolean listensAsFollower() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return StepDecoder.SCHEMA_ID;
     }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which committed entries one loop applies in each iteration, after Raft's messages have been sent.
@@ -20,6 +21,9 @@ final class ApplyScheduler {
     private static final int MIN_BUDGET_BYTES = 1024;
     private static final int LARGE_BUDGET_BYTES = 32 * 1024;
     private static final int MAX_BUDGET_BYTES = 256 * 1024;
+    /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/tail-latency.md. */
+    private static final long SLICE_NANOS = 300_000;
+
     /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */
     private static final double BACKLOG_UNIT_BYTES = 1 << 20;
 
@@ -35,8 +39,10 @@ final class ApplyScheduler {
 
     private final List<? extends Backlog> replicas;
 
-    private final IntConsumer replicaPoller;
+    private final IntConsumer applyListener;
     private final BitSet awaitedIndexes = new BitSet();
+    private final LongSupplier nanoClock;
+    private final BitSet passIndexes = new BitSet();
     private final BitSet dueIndexes = new BitSet();
 
     private int budgetBytes = MIN_BUDGET_BYTES;
@@ -46,11 +52,12 @@ final class ApplyScheduler {
     private long roundStartNanos;
     private int roundIndex;
 
-    /** @param replicaPoller polls the replica of an index, which then sends the results of its entries */
-    ApplyScheduler(List<? extends Backlog> replicas, IntConsumer replicaPoller) {
+    /** @param applyListener takes the index of each scheduled replica that has applied entries */
+    ApplyScheduler(List<? extends Backlog> replicas, IntConsumer applyListener, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.replicas = replicas;
 
-        this.replicaPoller = replicaPoller;
+        this.applyListener = applyListener;
     }
 
     /** Schedules committed entries that must not wait for a round. The replica repeats this in each poll while any remain. */
@@ -58,17 +65,32 @@ final class ApplyScheduler {
         (awaited ? awaitedIndexes : dueIndexes).set(replicaIndex);
     }
 
-    /** Returns whether there were any. */
+    /** Continues the pass over the replicas with awaited entries for one time slice, and returns whether there were any. */
     boolean applyAwaitedEntries() {
-        boolean hasEntries = !awaitedIndexes.isEmpty();
-        for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
-            awaitedBytes += applyAndPoll(index, LARGE_BUDGET_BYTES);
+        if (!hasUnfinishedPass()) {
+            passIndexes.or(awaitedIndexes);
         }
-        return hasEntries;
+        if (passIndexes.isEmpty()) {
+            return false;
+        }
+        long endNanos = nanoClock.getAsLong() + SLICE_NANOS;
+        do {
+            int index = passIndexes.nextSetBit(0);
+            passIndexes.clear(index);
+            awaitedBytes += applyEntries(index, LARGE_BUDGET_BYTES);
+        } while (hasUnfinishedPass() && nanoClock.getAsLong() < endNanos);
+        return true;
+    }
+
+    boolean hasUnfinishedPass() {
+        return !passIndexes.isEmpty();
     }
 
     /** Applies other entries with what is left of this iteration's budget, and returns the time of the next iteration. */
     long applyOtherEntries(long nowNanos) {
+        if (hasUnfinishedPass()) {
+            return nowNanos;
+        }
         if (nowNanos >= nextBudgetNanos) {
             nextBudgetNanos = nowNanos + BUDGET_INTERVAL_NANOS;
             budgetBytes = computeBudgetBytes();
@@ -79,7 +101,7 @@ final class ApplyScheduler {
         while (remainingBytes > 0 && !dueIndexes.isEmpty()) {
             lastDueIndex = dueIndexes.nextSetBit(lastDueIndex + 1);
             if (lastDueIndex >= 0) {
-                remainingBytes -= applyAndPoll(lastDueIndex, remainingBytes);
+                remainingBytes -= applyEntries(lastDueIndex, remainingBytes);
             }
         }
         long roundDeadlineNanos = continueRound(remainingBytes, nowNanos);
@@ -98,11 +120,11 @@ final class ApplyScheduler {
         return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), minBytes, MAX_BUDGET_BYTES);
     }
 
-    private int applyAndPoll(int index, int maxBytes) {
+    private int applyEntries(int index, int maxBytes) {
         awaitedIndexes.clear(index);
         dueIndexes.clear(index);
         int appliedBytes = replicas.get(index).applyDeferredEntries(maxBytes);
-        replicaPoller.accept(index);
+        applyListener.accept(index);
         return appliedBytes;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * they share the log; they are taken one at a time and spaced out, so that their syncs do not delay commits.
  */
 final class Checkpointer {
-    private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A round of checkpoints is spread over this fraction of the log. */
     private static final int ROUND_DIVISOR = 4;

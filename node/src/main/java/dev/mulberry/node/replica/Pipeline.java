@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 final class Pipeline {
     private static final int MAX_REPLICA_COUNT = Topology.MAX_SHARD_COUNT;
 
-    private static final long PROPOSAL_INTERVAL_NANOS = 800_000;
+    private static final long PROPOSAL_INTERVAL_NANOS = 500_000;
     private static final int PROPOSALS_PER_COMMIT_WAIT = 3;
 
     /** The results of imports wait this long at most to share the writes of the next answers. */
@@ -45,7 +45,7 @@ final class Pipeline {
         pacer = new Pacer(PROPOSAL_INTERVAL_NANOS, PROPOSALS_PER_COMMIT_WAIT, node::getSiteNodeCount);
         this.replicas = replicas;
         this.loop = loop;
-        applyScheduler = new ApplyScheduler(replicas, this::onEntriesApplied);
+        applyScheduler = new ApplyScheduler(replicas, this::onEntriesApplied, this::getNowNanos);
     }
 
     /** Runs the stages, and returns the time of the next iteration. */
@@ -53,7 +53,8 @@ final class Pipeline {
         long nowNanos = getNowNanos();
         stageStartNanos = nowNanos;
 
-        if (nowNanos >= pacer.getNextBatchNanos()) {
+        // A saturated loop thus proposes once per pass, and its entries grow until it keeps up.
+        if (nowNanos >= pacer.getNextBatchNanos() && !applyScheduler.hasUnfinishedPass()) {
             proposeEntries(nowNanos);
         }
         endStage(Stage.PROPOSE);

@@ -136,7 +136,7 @@ public final class ReplicaHost implements Loop {
 
     /** Few batches may be queued, because the loop cannot apply a replica's entries while it has one. */
     boolean hasBackgroundCapacity() {
-        return backgroundBatchCount < MAX_BACKGROUND_BATCH_COUNT;
+        return backgroundBatchCount < node.getSettings().scaleSize(MAX_BACKGROUND_BATCH_COUNT, 1);
     }
 
     void addBackgroundBatches(int delta) {

@@ -23,6 +23,7 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final Replica replica;
     private final EntryProposer proposer;
     private final ShardService[] services;
+    private ShardService[] engineListeners;
     private ShardEngine engine;
 
     private long confirmedIndex;
@@ -61,6 +63,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         this.replica = host.openReplica(shardId, this);
         this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
         this.services = serviceFactory.apply(this).toArray(ShardService[]::new);
+        this.engineListeners = selectEngineListeners(/* leader= */ false);
     }
 
     void onServiceMessage(int schemaId, int source, DirectBuffer buffer, int offset, int length) {
@@ -111,6 +114,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void onLeadershipChanged(boolean leader) {
         proposer.reset(engine);
+        engineListeners = selectEngineListeners(leader);
         for (ShardService service : services) {
             if (leader) {
                 service.onLeadershipGained();
@@ -169,49 +173,49 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     public void onEvent(int origin, long index, long runningHash, Event event) {
         replica.appendEvent(
                 origin, HistoryPacker.describeEvent(event, historyEvent).setPosition(index, runningHash));
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onEvent(origin, index, runningHash, event);
         }
     }
 
     @Override
     public void onDuplicate(int accountId, long requestId, int instrumentId, long firstEventIndex) {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onDuplicate(accountId, requestId, instrumentId, firstEventIndex);
         }
     }
 
     @Override
     public void onRefused(int accountId, long requestId, int instrumentId, Reason reason) {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onRefused(accountId, requestId, instrumentId, reason);
         }
     }
 
     @Override
     public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onCancelDeferred(accountId, requestId, instrumentId, targetRequestId);
         }
     }
 
     @Override
     public void onRequestApplied() {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onRequestApplied();
         }
     }
 
     @Override
     public void onEntryWork(int inputCount, long rowCount) {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onEntryWork(inputCount, rowCount);
         }
     }
 
     @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
-        for (ShardService service : services) {
+        for (ShardService service : engineListeners) {
             service.onImport(origin, sourceSite, result);
         }
     }
@@ -316,6 +320,12 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private void setEngine(ShardEngine newEngine) {
         engine = newEngine;
         node.getEngineMemory().setEngine(shardId, newEngine.getMemory());
+    }
+
+    private ShardService[] selectEngineListeners(boolean leader) {
+        return Arrays.stream(services)
+                .filter(service -> leader || service.listensAsFollower())
+                .toArray(ShardService[]::new);
     }
 
     private long pollServices(long nowNanos) {

@@ -14,6 +14,11 @@ public interface ShardService extends EngineListener {
     /** Returns the SBE schema whose messages go to {@link #onMessage}, or {@code MessageHeaders.NO_SCHEMA}. */
     int getSchemaId();
 
+    /** Returns whether a follower's engine must call this service too. Each call costs time for every event. */
+    default boolean listensAsFollower() {
+        return true;
+    }
+
     default void onMessage(int source, DirectBuffer buffer, int offset, int length) {}
 
     /** Reports that {@link Shard#isLeader} became true. */

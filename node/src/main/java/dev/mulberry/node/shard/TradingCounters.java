@@ -21,9 +21,6 @@ public final class TradingCounters implements ShardService {
     private final LongAdder queuedOrderCounter;
     private final int localSite;
 
-    /** A follower's engine reads it on a background thread. */
-    private volatile boolean leader;
-
     /** Published once per poll, so that a fill costs no atomic operation. */
     private int unpublishedFillCount;
 
@@ -36,23 +33,18 @@ public final class TradingCounters implements ShardService {
     }
 
     @Override
+    public boolean listensAsFollower() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return MessageHeaders.NO_SCHEMA;
     }
 
     @Override
-    public void onLeadershipGained() {
-        leader = true;
-    }
-
-    @Override
-    public void onLeadershipLost() {
-        leader = false;
-    }
-
-    @Override
     public void onEvent(int origin, long index, long runningHash, Event event) {
-        if (origin != localSite || !leader) {
+        if (origin != localSite) {
             return;
         }
         switch (event.getType()) {

@@ -140,7 +140,9 @@ final class ShardImporter {
                         && engine.isReachable(links.second().getSite()),
                 shard.getLoopContext().getNodeBusyShare(),
                 nowNanos);
-        if (hasBacklog && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)) {
+        if (hasBacklog
+                && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)
+                && Arrays.stream(importersByOrigin).noneMatch(OriginImporter::isDelayedByTimestamp)) {
             shard.getNodeContext().recordCatchUp(nowNanos);
         }
         updatePacers(nowNanos);

@@ -31,6 +31,11 @@ public final class ShippingService implements ShardService {
     }
 
     @Override
+    public boolean listensAsFollower() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return EventBatchDecoder.SCHEMA_ID;
     }

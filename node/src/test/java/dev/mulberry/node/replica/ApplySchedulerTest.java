@@ -12,7 +12,8 @@ class ApplySchedulerTest {
 
     private final List<FakeReplica> replicas = new ArrayList<>();
     private final List<Integer> polledIndexes = new ArrayList<>();
-    private final ApplyScheduler scheduler = new ApplyScheduler(replicas, this::pollReplica);
+    private final ApplyScheduler scheduler = new ApplyScheduler(replicas, this::pollReplica, () -> this.clockNanos);
+    private long clockNanos;
 
     @Test
     void awaitedEntriesOvertakeABurstOfImports() {
@@ -42,6 +43,25 @@ class ApplySchedulerTest {
 
         assertThat(polledIndexes).containsExactly(1, 0, 1, 0);
         assertThat(follower.unappliedBytes).isEqualTo(500);
+    }
+
+    @Test
+    void aLongPassYieldsAndReachesEveryReplicaBeforeRepeatingOne() {
+        for (int index = 0; index < 3; index++) {
+            addReplica(true, 100);
+            scheduler.scheduleReplica(index, /* awaited= */ true);
+        }
+        FakeReplica follower = addReplica(false, 500);
+
+        assertThat(runIteration(0)).isZero();
+        assertThat(polledIndexes).containsExactly(0, 1);
+        assertThat(follower.unappliedBytes).isEqualTo(500);
+
+        scheduler.scheduleReplica(0, /* awaited= */ true);
+        runIteration(0);
+        assertThat(scheduler.hasUnfinishedPass()).isFalse();
+        runIteration(0);
+        assertThat(polledIndexes).containsExactly(0, 1, 2, 0);
     }
 
     @Test
@@ -81,6 +101,7 @@ class ApplySchedulerTest {
 
     private void pollReplica(int index) {
         polledIndexes.add(index);
+        clockNanos += 200_000;
         if (replicas.get(index).unappliedBytes > 0) {
             scheduler.scheduleReplica(index, /* awaited= */ false);
         }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RingLogWriter implements Closeable {
     /** Between the starts of two batches. A batch after a longer pause starts at once. */
-    static final long MIN_INTERVAL_NANOS = 500_000;
+    static final long MIN_INTERVAL_NANOS = 400_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RingLogWriter.class);
 
