@@ -34,7 +34,8 @@ public final class SendQueue {
     }
 
     private final UnsafeBuffer bytes = new UnsafeBuffer(ByteBuffer.allocateDirect(SLOT_COUNT * SLOT_BYTES));
-    private final List<@Nullable Owner> owners = new ArrayList<>(Collections.nCopies(SLOT_COUNT, null));
+    private final List<@Nullable Owner> owners =
+            new ArrayList<@Nullable Owner>(Collections.<@Nullable Owner>nCopies(SLOT_COUNT, null));
     private final int[] lengths = new int[SLOT_COUNT];
     private final int[] sentLengths = new int[SLOT_COUNT];
     private final boolean[] followsUnreapedSend = new boolean[SLOT_COUNT];
