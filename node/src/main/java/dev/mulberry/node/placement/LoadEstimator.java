@@ -12,7 +12,7 @@ final class LoadEstimator {
     private static final double SMOOTHING_SECONDS = 5;
 
     /** A sample above this many times the estimate is no noise. It counts at once, so a hot shard gets room early in an open. */
-    private static final double SURGE_FACTOR = 2;
+    private static final double SURGE_FACTOR = 4;
 
     /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */
     private static final double LONG_TERM_SMOOTHING_SECONDS = 1800;
