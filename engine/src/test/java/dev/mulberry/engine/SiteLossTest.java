@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
@@ -100,6 +101,34 @@ class SiteLossTest extends ThreeSiteFixture {
         retireSite(c, a);
 
         assertThat(b.buyLocally(3, 30)).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 39", "false, 27"})
+    void orderTakesAReclaimedReserveBeforeTheScanReachesIt(boolean isShared, long expectedShare) {
+        int postingCount = 4000;
+        int bestPostingId = postingCount / 2;
+        for (int requestId = 1; requestId <= postingCount; requestId++) {
+            if (requestId == bestPostingId) {
+                venue.setIsolated(c.site, !isShared);
+                c.offer(requestId, PRICE - 1, 90, 0);
+                healSite(c);
+                c.setPolicy(PolicyKind.NAIVE, 60, 100);
+                venue.advancePastTimeouts();
+            } else {
+                a.commit(a.commands.writePost(DEALER, requestId, INSTRUMENT + 1, Side.SELL, PRICE, 90, 0, 0));
+            }
+        }
+        venue.advancePastTimeouts();
+        venue.setIsolated(c.site, true);
+        a.offer(postingCount + 1, 90);
+        b.commit(b.commands.writeRetireSite(c.site, 0));
+        a.importFrom(b);
+
+        assertThat(a.buyLocally(postingCount + 2, expectedShare)).isEqualTo(expectedShare);
+        assertThat(a.findEvents(EventType.FILL))
+                .extracting(fill -> fill.get(EventField.PRICE))
+                .containsOnly(PRICE - 1);
     }
 
     /** The order arrives before any site's scan has reached the best posting. */

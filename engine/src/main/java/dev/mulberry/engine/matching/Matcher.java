@@ -24,6 +24,7 @@ public final class Matcher {
      */
     public static final int MAX_FILLS_TO_MINIMUM = 4096;
 
+    private final ShardState state;
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
@@ -37,6 +38,7 @@ public final class Matcher {
 
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, SearchLimit search, IntConsumer fillHandler) {
+        this.state = state;
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
@@ -79,6 +81,13 @@ public final class Matcher {
         return true;
     }
 
+    /** Credits {@code posting} with its part of a reclaimed reserve ahead of the scan, so that no order passes over that quota. */
+    public void creditReclaimedReserve(int posting) {
+        if (state.hasRowBudget() && !escrow.hasPredecessorBalances(posting)) {
+            escrow.applyTransitions(posting);
+        }
+    }
+
     /** Returns the number of fills that reach {@code required}, or 0 if up to {@code maxFillCount} do not. */
     private int countFills(Order order, long maxRank, long required, int maxFillCount) {
         walkResult = MatchResult.COMPLETE;
@@ -111,6 +120,7 @@ public final class Matcher {
                 walkResult = search.getRemovedRowCount() > 0 ? MatchResult.SUSPENDED : resultAtLimit;
                 break;
             }
+            creditReclaimedReserve(posting);
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (!escrow.isValidFillSize(posting, quantity)) {
                 skippedCount++;

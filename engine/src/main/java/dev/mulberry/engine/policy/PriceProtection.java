@@ -50,6 +50,7 @@ final class PriceProtection {
                 posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
                 continue;
             }
+            matcher.creditReclaimedReserve(posting);
             long spendable =
                     escrow.hasPredecessorBalances(posting) ? 0 : Math.min(remaining, escrow.getSpendableShare(posting));
             if (spendable < remaining) {
