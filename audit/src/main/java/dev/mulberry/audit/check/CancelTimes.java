@@ -61,8 +61,14 @@ final class CancelTimes {
         getUncoveredPostings(scope, origin).add(posted);
         getMassCancels(scope).stream()
                 .takeWhile(massCancel -> posted.timestamp() - massCancel.timestamp() <= MAX_LEAD_NANOS)
-                .filter(massCancel -> !hasApplied(origin, massCancel))
+                .filter(massCancel -> posted.timestamp() < computeLimit(massCancel) && !hasApplied(origin, massCancel))
                 .forEach(massCancel -> recordCancel(PostingId.ofRequest(posted), massCancel.timestamp()));
+    }
+
+    /** Returns the first timestamp that {@code massCancel} spares. A repeat dates from its first copy. */
+    private static long computeLimit(HistoryEvent massCancel) {
+        long ageNanos = TimeUnit.MILLISECONDS.toNanos(massCancel.book().ageMillis());
+        return massCancel.timestamp() - ageNanos + MAX_LEAD_NANOS + 1;
     }
 
     private boolean hasApplied(int site, HistoryEvent event) {
@@ -76,7 +82,7 @@ final class CancelTimes {
         Scope scope = new Scope(massCancel.accountId(), massCancel.book().instrumentId());
         getMassCancels(scope).addFirst(massCancel);
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-            coverPostings(getUncoveredPostings(scope, origin), Long.MAX_VALUE, massCancel);
+            coverPostings(getUncoveredPostings(scope, origin), computeLimit(massCancel), massCancel);
         }
     }
 

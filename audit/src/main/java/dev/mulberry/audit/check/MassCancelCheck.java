@@ -143,7 +143,8 @@ final class MassCancelCheck implements SiteReplay.Listener {
         }
         RequestName name = new RequestName(
                 massCancel.event().accountId(), massCancel.event().requestId());
-        return start.event().timestamp() < firstTimestampsByMassCancel.getOrDefault(name, Long.MIN_VALUE);
+        return leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS
+                && start.event().timestamp() < firstTimestampsByMassCancel.getOrDefault(name, Long.MIN_VALUE);
     }
 
     /** A lower id may be that of a request which the same session had in flight. */

@@ -17,6 +17,18 @@ class MassCancelCheckTest extends CheckFixture {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1100})
+    void acceptsFillOfRemotePostingOnlyIfItFollowsTheFirstCopyByOneSecond(int ageMillis) {
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addRepeatedMassCancel(SITE_A, ageMillis);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(ageMillis > 1000 ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
+    }
+
     @Test
     void detectsFillAfterWithdrawal() {
         Post post = builder.addPosting(SITE_A, 5);

@@ -86,6 +86,14 @@ class PriorityCheckTest extends CheckFixture {
     }
 
     @Test
+    void detectsPassingOverPostingThatTheRepeatOfAnOldMassCancelSpares() {
+        builder.addRepeatedMassCancel(SITE_B, 1100);
+        fillSecondPostingFirst(RecordBuilder.PRICE);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
+    }
+
+    @Test
     void detectsFillOfPassedOverPostingAfterRetirement() {
         builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
         builder.shareOfSiteA = 5;

@@ -157,6 +157,24 @@ final class RecordBuilder {
                 history.size()));
     }
 
+    /** Adds the repeat of a mass cancel whose first copy is not in the history. */
+    void addRepeatedMassCancel(int site, int ageMillis) {
+        BookFields fields = new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ageMillis, null);
+        history.add(new HistoryEvent(
+                allocateEventId(site),
+                ++nowNanos,
+                nowNanos,
+                "MASS_CANCELLED",
+                dealer.accountId(),
+                1,
+                0,
+                0,
+                0,
+                0,
+                fields,
+                history.size()));
+    }
+
     void addPark(int site, Post post) {
         List<BookFields.Item> items =
                 List.of(new BookFields.Item(dealer.accountId(), post.requestId(), post.quantity()));
