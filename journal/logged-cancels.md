@@ -33,7 +33,11 @@ The three timestamps are not CSV columns, because a followed export refuses a fi
 
 It lost four tolerances: 1 s before another site's cancel, except in an upgrade; 1 s before the first cancel after a disconnection; a fill after a retirement;
 and postings whose site had already applied the mass cancel. A fill after an `ACCOUNT_WITHDRAWN` that covers it is a new violation.
-The seed and fault schedule that had failed then passed.
+The seed and fault schedule that had failed then passed, and so did three new seeds, one of them without io_uring.
+
+One rule demanded too much. On one host, `MASS_CANCEL_IS_COMPLETE` failed 724 times. In the traced case a client had repeated a mass cancel that was
+lost with site c, with its age of 7.6 s. The engine spared what followed the first copy by over 1 s, as the manual says, but the rule subtracted the age
+only for a site's own postings. It now does so for all, which changes nothing at age 0. The stored record then passed, and so did a new seed.
 
 ## The alarms for void fills
 

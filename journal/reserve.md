@@ -68,3 +68,9 @@ every block exceeds what is left in the share. [Such books](block-books.md) are 
 
 The first parking rule kept the best-priced 30% of a book. We replaced it, without measuring it, by an equal quantity of
 every posting: there is one reprice per three orders, so the best price would often have been wholly parked.
+
+## Matching ahead of the scan
+
+A fence or a retirement divides a reserve lazily: each posting catches up at its next event, or when a scan reaches it. The matcher read the share first, so an
+order took the old share, thereby triggered the division, and went on to a worse price. One simulator seed in 3,000 found it. The matcher and price protection
+now bring each posting that they visit up to date. An order without price protection can still miss, until the scan, a posting of which its site held nothing.
