@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
  *
  * <p>To start it, construct it from the newest snapshot's metadata and pass each of the group's write-ahead log records
  * to {@link #replayRecord}, in order. From then on, call {@link #poll} by the deadline that it returned, and after each
- * batch of calls that change anything: only a poll persists, replicates and applies entries.
+ * batch of calls that change anything: only a poll persists and replicates entries. {@link #applyEntries} applies them.
  */
 public final class RaftGroup {
     /** The SBE schema of the group's messages and records. */
@@ -138,12 +138,7 @@ public final class RaftGroup {
         state.preferNotToLead = preferNotToLead;
     }
 
-    /** Suspends or resumes the calls of {@link RaftHost#apply}. Entries still replicate and commit. */
-    public void setApplyPaused(boolean applyPaused) {
-        state.applyPaused = applyPaused;
-    }
-
-    /** Applies about {@code maxBytes} of committed entries, even while paused, and returns whether more remain. */
+    /** Applies about {@code maxBytes} of committed entries, and returns whether more remain. */
     public boolean applyEntries(int maxBytes) {
         state.log.applyBatch(state.host, maxBytes);
         return getAppliedIndex() < getCommitIndex();

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * @param electionTimeoutNanos the silence after which a follower suspects its leader
  * @param electionStaggerNanos the delay between the candidacies of successive followers; longer than a round trip
  * @param chunkBytes the allocation unit of the in-memory log, a power of two
- * @param maxBatchBytes the entries in one message, one record or one poll's applies; a larger entry travels alone
+ * @param maxBatchBytes the entries in one message or one record; a larger entry travels alone
  * @param maxInFlightBytes the entries sent to one follower and not yet durable there
  * @param retainedBytes the applied entries that every replica keeps in memory for followers that lag
  * @param maxRetainedBytes the applied entries that a leader keeps while a responsive follower still needs them

@@ -23,7 +23,6 @@ final class ReplicaState {
     long nowNanos;
 
     boolean preferNotToLead;
-    boolean applyPaused;
     private Role role;
 
     ReplicaState(int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {
@@ -101,9 +100,6 @@ final class ReplicaState {
         if (role instanceof Leader leader) {
             leader.advanceCommitIndex();
         }
-        if (!applyPaused) {
-            log.applyBatch(host, settings.maxBatchBytes());
-        }
         Role polledRole;
         long deadlineNanos;
         do {
@@ -115,9 +111,7 @@ final class ReplicaState {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
         }
         discardOldEntries();
-        return !applyPaused && log.getAppliedIndex() < log.getCommitIndex()
-                ? nowNanos
-                : Math.max(nowNanos, deadlineNanos);
+        return Math.max(nowNanos, deadlineNanos);
     }
 
     private void discardOldEntries() {

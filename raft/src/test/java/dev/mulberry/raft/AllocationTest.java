@@ -43,6 +43,7 @@ class AllocationTest {
                 host.inbox.read(host);
                 host.group.onDurable(host.position);
                 host.group.poll(nowNanos);
+                host.group.applyEntries(Integer.MAX_VALUE);
             }
         }
     }

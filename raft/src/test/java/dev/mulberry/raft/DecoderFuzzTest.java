@@ -26,7 +26,6 @@ class DecoderFuzzTest {
                 TestCluster.Message message = messages.get(random.nextInt(messages.size()));
                 RaftGroup receiver = cluster.getNode(message.receiverId()).group;
                 UnsafeBuffer bytes = mutateBytes(message.bytes().byteArray(), random);
-                receiver.setApplyPaused(true);
                 assertThatCode(() -> {
                             receiver.onMessage(message.senderId(), bytes, 0, bytes.capacity(), cluster.nowNanos);
                             receiver.poll(cluster.nowNanos);

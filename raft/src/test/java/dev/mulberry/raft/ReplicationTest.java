@@ -106,12 +106,12 @@ class ReplicationTest {
 
     @Test
     void pausedApplyStillCommits() {
-        leader.group.setApplyPaused(true);
+        leader.applyPaused = true;
         long commandId = cluster.propose(leader);
         cluster.runUntil(() -> cluster.getNode(2).commands.contains(commandId));
         assertThat(leader.commands).doesNotContain(commandId);
 
-        leader.group.setApplyPaused(false);
+        leader.applyPaused = false;
         cluster.runUntil(() -> leader.commands.contains(commandId));
     }
 

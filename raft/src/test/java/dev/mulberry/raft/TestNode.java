@@ -17,6 +17,8 @@ final class TestNode implements RaftHost {
     /** Null while the node is stopped. */
     RaftGroup group;
 
+    boolean applyPaused;
+
     boolean paused;
     boolean diskHung;
     boolean logFull;
@@ -221,7 +223,12 @@ final class TestNode implements RaftHost {
             if (pollTimeNanos == timeNanos) {
                 pollTimeNanos = RaftGroup.NO_DEADLINE;
                 cluster.countEvent("poll");
-                schedulePoll(group.poll(cluster.nowNanos));
+                long deadlineNanos = group.poll(cluster.nowNanos);
+                if (!applyPaused && group.getAppliedIndex() < group.getCommitIndex()) {
+                    boolean hasMoreEntries = group.applyEntries(cluster.settings.maxBatchBytes());
+                    deadlineNanos = hasMoreEntries ? cluster.nowNanos : group.poll(cluster.nowNanos);
+                }
+                schedulePoll(deadlineNanos);
                 cluster.checker.onPolled(nodeId, group);
             }
         });

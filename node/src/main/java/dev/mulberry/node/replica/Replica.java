@@ -99,8 +99,6 @@ public final class Replica implements ApplyScheduler.Backlog {
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
         this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
-        // The scheduler or the background applier decides when entries are applied.
-        raftGroup.setApplyPaused(true);
         if (metadata == null) {
             raftGroup.markLogDamaged();
         }
