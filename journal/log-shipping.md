@@ -128,3 +128,16 @@ for 3.5 s instead of 2.5 did not change that. Taking those branches in the warm-
 
 Eight rules of the clock and shipping code were removed one at a time. The tests noticed six. The two that they missed were
 both rules for staying in step, and writing tests for them exposed the last mistake above.
+
+## A backlog on a node that stays busy
+
+A busy sender pauses after each page of a backlog. The pause began after the page's read, and the next read waited for a tick, so one page could take
+longer than the time that it spans. `BusyCatchUpTest` heals a cut of 3 s with every node busy. Rates are scaled to production buffers.
+
+| Orders/s in the shard at each site | Read of a page | Lag after 40 s, before | After |
+|---|---|---|---|
+| 32,000 | 1 ms | 56 ms | 56 ms |
+| 64,000 | 8 ms | 18 s, growing | 56 ms |
+| 128,000 | 1 ms | 5.5 s, growing | 40 ms |
+
+The read now counts toward the pause, which alone fixes the second row. The end of the pause is also a deadline of its own, which fixes the third.

@@ -1,6 +1,7 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -35,6 +36,7 @@ final class OutboundStream {
     private long limitIndex;
     private boolean isReading;
     private long missingIndex;
+    private long readStartNanos;
     private long pausedUntilNanos;
 
     OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin) {
@@ -68,10 +70,15 @@ final class OutboundStream {
     }
 
     boolean hasSendableEvents() {
-        return !isReading
-                && nextIndex <= limitIndex
-                && nextIndex <= shard.getEngine().getLastIndex(origin)
-                && (pausedUntilNanos == 0 || getNowNanos() >= pausedUntilNanos);
+        return hasRequestedEvents() && (pausedUntilNanos == 0 || getNowNanos() >= pausedUntilNanos);
+    }
+
+    /** Continues a paced backlog, and returns when its pause ends. Waiting for a tick as well would make it slower than its log grows. */
+    long pollBacklog(long nowNanos) {
+        if (pausedUntilNanos != 0 && nowNanos >= pausedUntilNanos && hasRequestedEvents()) {
+            sendNextBatch(/* isUrgent= */ false);
+        }
+        return pausedUntilNanos != 0 && hasRequestedEvents() ? Math.max(nowNanos, pausedUntilNanos) : Loop.NO_DEADLINE;
     }
 
     /** Sends one batch from memory, or starts to read one from disk. Requires {@link #hasSendableEvents}. */
@@ -80,6 +87,7 @@ final class OutboundStream {
         if (!log.readRecent(nextIndex, event)) {
             long fromIndex = nextIndex;
             isReading = true;
+            readStartNanos = getNowNanos();
             historyReadCounter.increment();
             // Sending a page is one step of the loop, which a busy node keeps short.
             int pageBytes = shard.getLoopContext().getLoadPressure() > 0 ? maxPageBytes / 4 : maxPageBytes;
@@ -100,7 +108,13 @@ final class OutboundStream {
             sender.addToBatch(event);
             index++;
         } while (index <= limitIndex && sender.getBatchBytes() < maxBatchBytes && log.readRecent(index, event));
-        finishBatch(firstTimestamp, event.getTimestamp(), isUrgent);
+        finishBatch(firstTimestamp, event.getTimestamp(), /* readNanos= */ 0, isUrgent);
+    }
+
+    private boolean hasRequestedEvents() {
+        return !isReading
+                && nextIndex <= limitIndex
+                && nextIndex <= shard.getEngine().getLastIndex(origin);
     }
 
     private void sendPage(long fromIndex, HistoryPage page) {
@@ -122,16 +136,18 @@ final class OutboundStream {
         finishBatch(
                 page.getEvent(0).getTimestamp(),
                 page.getEvent(page.getEventCount() - 1).getTimestamp(),
+                getNowNanos() - readStartNanos,
                 /* isUrgent= */ false);
     }
 
-    private void finishBatch(long firstTimestamp, long lastTimestamp, boolean isUrgent) {
+    private void finishBatch(long firstTimestamp, long lastTimestamp, long readNanos, boolean isUrgent) {
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         boolean isBacklog =
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
         int sentCount = sender.sendBatch(isBacklog ? Address.toBulk(destination) : destination, isUrgent);
         nextIndex += sentCount;
-        pausedUntilNanos = isBacklog ? getNowNanos() + computePauseNanos(lastTimestamp - firstTimestamp) : 0;
+        long pauseNanos = isBacklog ? computePauseNanos(lastTimestamp - firstTimestamp) : 0;
+        pausedUntilNanos = pauseNanos > 0 ? getNowNanos() - readNanos + pauseNanos : 0;
         if (sentCount == 0) {
             suspendSending();
         }

@@ -80,7 +80,11 @@ final class SiteExporter {
         if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
             sendDeadlineNanos = ticks.computeNextSendTick(nowNanos);
         }
-        return sendDeadlineNanos;
+        long deadlineNanos = sendDeadlineNanos;
+        for (OutboundStream stream : streamsByOrigin) {
+            deadlineNanos = Math.min(deadlineNanos, stream.pollBacklog(nowNanos));
+        }
+        return deadlineNanos;
     }
 
     private void sendBatches(long nowNanos) {

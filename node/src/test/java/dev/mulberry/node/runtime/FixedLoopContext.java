@@ -10,8 +10,18 @@ public record FixedLoopContext(
         TimeSource getTimeSource,
         Transport getTransport,
         BackgroundExecutor getBackgroundExecutor,
-        RandomGenerator getRandom)
+        RandomGenerator getRandom,
+        double getNodeBusyShare)
         implements LoopContext {
+    public FixedLoopContext(
+            int address,
+            TimeSource timeSource,
+            Transport transport,
+            BackgroundExecutor executor,
+            RandomGenerator random) {
+        this(address, timeSource, transport, executor, random, 0);
+    }
+
     @Override
     public BackgroundExecutor getSnapshotExecutor() {
         return getBackgroundExecutor;

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -99,7 +100,9 @@ final class FakeShard extends InMemoryLeader {
             entry.reset();
             applyEntry(bytes);
         }
-        executor.runPendingTasks();
+        if (TimeUnit.NANOSECONDS.toMillis(nowNanos) % sites.backgroundIntervalMillis == 0) {
+            executor.runPendingTasks();
+        }
         for (int pollCount = 0; deadlineNanos <= nowNanos && (pollCount == 0 || stepIntervalNanos == 0); pollCount++) {
             assertThat(pollCount).as("polls without waiting").isLessThan(10_000);
             deadlineNanos = service.poll(nowNanos);
@@ -161,7 +164,8 @@ final class FakeShard extends InMemoryLeader {
 
     @Override
     public LoopContext getLoopContext() {
-        return new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), sites, sites.network, executor, sites.random);
+        return new FixedLoopContext(
+                Address.ofShard(node.getNodeId(), 0), sites, sites.network, executor, sites.random, sites.busyShare);
     }
 
     @Override

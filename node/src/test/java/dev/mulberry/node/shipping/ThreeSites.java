@@ -45,6 +45,11 @@ final class ThreeSites implements TimeSource {
     final int bufferScale;
     final RandomGenerator random;
     final FakeNetwork network;
+    double busyShare;
+
+    /** Background tasks, such as reads of history, complete only at this interval. */
+    int backgroundIntervalMillis = 1;
+
     ReferenceData referenceData = ReferenceData.createInitial(3, SecretHash.hashSecret(Secrets.generateSecret()));
 
     private final FakeShard[] shards = new FakeShard[3];
