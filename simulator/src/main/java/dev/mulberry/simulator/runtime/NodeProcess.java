@@ -80,6 +80,10 @@ final class NodeProcess implements NodeRuntime {
         return cluster.createObservers(shard);
     }
 
+    double getBusyShare() {
+        return host.getBusyShare();
+    }
+
     Node getNode() {
         return node;
     }

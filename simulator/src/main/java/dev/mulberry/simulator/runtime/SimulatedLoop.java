@@ -77,6 +77,11 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     @Override
+    public double getNodeBusyShare() {
+        return process.getBusyShare();
+    }
+
+    @Override
     public void wake() {
         if (!isWakePending) {
             isWakePending = true;

@@ -35,6 +35,7 @@ public final class SimulatedNode {
     private MemoryFileSystem disk = new MemoryFileSystem();
     private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
     private boolean isDiskHung;
+    private double busyShare;
     private @Nullable NodeProcess process;
 
     SimulatedNode(Cluster cluster, NodeConfig config) {
@@ -163,6 +164,11 @@ public final class SimulatedNode {
         return () -> setDiskHung(false);
     }
 
+    /** Sets the share of time for which the node measures its busiest loop to be busy. Its steps take no longer. */
+    public void setBusyShare(double share) {
+        busyShare = share;
+    }
+
     public void setDiskLatency(Duration typicalLatency) {
         diskLatencyNanos = typicalLatency.toNanos();
     }
@@ -198,6 +204,10 @@ public final class SimulatedNode {
 
     long getDiskLatencyNanos() {
         return diskLatencyNanos;
+    }
+
+    double getBusyShare() {
+        return busyShare;
     }
 
     boolean isDiskHung() {

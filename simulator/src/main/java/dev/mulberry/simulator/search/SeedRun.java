@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.LotSizeChecker;
+import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
@@ -35,6 +36,7 @@ public record SeedRun(
     private static final int MAX_NODES_PER_SITE = 16;
     private static final List<Long> SECOND_PROCESS_IDS = List.of(1_000_000L, 1L << 48, Long.MAX_VALUE - 1_000_000);
     private static final int SEEDS_PER_DEEP_BOOK = 20;
+    private static final int SEEDS_PER_BUSY_CLUSTER = 3;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
@@ -46,6 +48,9 @@ public record SeedRun(
                 "topology." + settings.getSiteCount() + "_sites_" + settings.replicaCount() + "_replicas", settings);
         try {
             ClockFaults.assignLegalOffsets(simulation.getCluster());
+            if (seed % SEEDS_PER_BUSY_CLUSTER == 0) {
+                changeBusyShares(simulation.getCluster(), random);
+            }
             runRounds(simulation.startCluster(), /* hasDeepBook= */ seed % SEEDS_PER_DEEP_BOOK == 0);
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
@@ -73,6 +78,14 @@ public record SeedRun(
                 random.nextBoolean());
         return new ClusterSettings(
                 nodeCounts, replicaCount, random.nextInt(1, 4), random.nextInt(4) == 0, nodeSettings);
+    }
+
+    /** Keeps most nodes busy until the end of the run, the final verification included. */
+    private static void changeBusyShares(Cluster cluster, RandomGenerator random) {
+        cluster.getRecorder().recordOccurrence("fault.busy_nodes");
+        cluster.getNodes().forEach(node -> node.setBusyShare(random.nextDouble(0.6, 1)));
+        cluster.getScheduler()
+                .schedule(Duration.ofMillis(random.nextInt(500, 20_000)), () -> changeBusyShares(cluster, random));
     }
 
     private static int chooseNodeCount(RandomGenerator random, int replicaCount) {
