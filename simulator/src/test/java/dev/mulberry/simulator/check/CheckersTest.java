@@ -117,14 +117,14 @@ class CheckersTest {
     }
 
     @Test
-    void oddLotIsCaughtUnlessThePostingHadAReserveToReclaim() {
+    void oddLotIsCaughtEvenAfterAReserveWasReclaimed() {
         LotSizeChecker checker = new LotSizeChecker(BOND, 2);
         commitEvent(0, new Event().reset(EventType.PARK).addItem(DEALER, 1, 0, 10));
         commitEvent(1, new Event().reset(EventType.FENCE_VOTE));
-        commitEvent(1, createFill(5));
+        commitEvent(1, createFill(4));
         checker.checkEvents(logs);
 
-        commitEvent(1, createFill(5).set(EventField.REQUEST_ID, 2).set(EventField.POSTING_REQUEST_ID, 2));
+        commitEvent(1, createFill(5));
         assertViolation("not in lots", () -> checker.checkEvents(logs));
     }
 
