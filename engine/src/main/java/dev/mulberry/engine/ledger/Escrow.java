@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -104,21 +105,22 @@ public final class Escrow {
 
     /** Returns the dealer's lifetime total, fills included. */
     public long getPostedQuantity(int posting) {
-        return getIssued(posting) - getRetired(posting);
+        return subtractBalances(posting, ISSUED, RETIRED);
     }
 
     /** Returns the sum of all shares and reserves. */
     public long getRemaining(int posting) {
-        return getPostedQuantity(posting) - getFilled(posting) - getInDoubt(posting);
+        long balances = table.getAddress(posting) + BALANCES_OFFSET;
+        return Cells.get(balances, ISSUED) - Cells.get(balances, RETIRED) - Cells.get(balances, FILLED) - Cells.get(balances, IN_DOUBT);
     }
 
     /** Returns the part of this site's share that it may fill, transfer or park. */
     public long getSpendableShare(int posting) {
-        return getShare(posting, localSite) - getBalance(posting, LOCKED_SHARE);
+        return subtractBalances(posting, SHARES + localSite, LOCKED_SHARE);
     }
 
     public long getReleasableReserve(int posting) {
-        return getReserve(posting, localSite) - getBalance(posting, LOCKED_RESERVE);
+        return subtractBalances(posting, RESERVES + localSite, LOCKED_RESERVE);
     }
 
     /** Returns whether a fill of {@code quantity} meets the minimum or takes the whole remainder. */
@@ -166,9 +168,12 @@ public final class Escrow {
      */
     public void applyTransitions(int posting) {
         int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
-        if (seenCount == transitions.getCount()) {
-            return;
+        if (seenCount != transitions.getCount()) {
+            applyUnseenTransitions(posting, seenCount);
         }
+    }
+
+    private void applyUnseenTransitions(int posting, int seenCount) {
         for (int transition = seenCount; transition < transitions.getCount(); transition++) {
             int site = transitions.getSite(transition);
             if (transitions.getKind(transition) == Transitions.KIND_RESERVE_RELEASE) {
@@ -188,6 +193,10 @@ public final class Escrow {
         postings.setHome(posting, transitions.resolveSuccessor(postings.getHome(posting), seenCount));
         table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
         verifyAndIndex(posting);
+    }
+
+    void prefetchPosting(int posting, CacheLineLoader loader) {
+        postings.prefetchPosting(posting, loader);
     }
 
     int openPosting(int origin, Event posted) {
@@ -387,6 +396,11 @@ public final class Escrow {
 
     private long getBalance(int posting, int balance) {
         return table.get(posting, Postings.BALANCES + balance);
+    }
+
+    private long subtractBalances(int posting, int minuend, int subtrahend) {
+        long balances = table.getAddress(posting) + BALANCES_OFFSET;
+        return Cells.get(balances, minuend) - Cells.get(balances, subtrahend);
     }
 
     private long requireNonNegative(int posting, long quantity) {

@@ -33,7 +33,7 @@ public final class EventLog {
     private final EngineListener listener;
     private final WorkBudget budget;
     private final int localSite;
-    private final Scalar acknowledgementUrgency;
+    private long acknowledgementUrgency;
     private final Event sharedEvent = new Event();
     private final Event acknowledgement = new Event();
     private final UnsafeBuffer encoding = new UnsafeBuffer(new byte[EventCodec.MAX_EVENT_BYTES]);
@@ -49,7 +49,7 @@ public final class EventLog {
         this.listener = listener;
         budget = state.budget();
         localSite = state.getLocalSite();
-        acknowledgementUrgency = state.store().createScalar("eventLog.acknowledgementUrgency");
+        state.store().addScalar("eventLog.acknowledgementUrgency", () -> acknowledgementUrgency, value -> acknowledgementUrgency = value);
     }
 
     public void beginEntry(long wallNanos, long shardTimeNanos, boolean entryOriginVerified) {
@@ -102,10 +102,10 @@ public final class EventLog {
 
     /** Logs an IMPORTED event unless the last one is current. */
     public void acknowledgeImports() {
-        if (acknowledgementUrgency.get() == NOTHING_IMPORTED) {
+        if (acknowledgementUrgency == NOTHING_IMPORTED) {
             return;
         }
-        acknowledgementUrgency.set(NOTHING_IMPORTED);
+        acknowledgementUrgency = NOTHING_IMPORTED;
         acknowledgement.reset(EventType.IMPORTED);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             acknowledgement.set(EventField.getIndexField(site), site == localSite ? 0 : logs.getLastIndex(site));
@@ -114,14 +114,14 @@ public final class EventLog {
     }
 
     public boolean isAcknowledgementDue() {
-        return acknowledgementUrgency.get() == ACKNOWLEDGE_NOW;
+        return acknowledgementUrgency == ACKNOWLEDGE_NOW;
     }
 
     /** Applies the next event of another origin, whose dependencies this site has. */
     public void importEvent(int origin, Event event, long runningHash) {
         clock.mergeTimestamp(event.getTimestamp());
         long urgency = event.getType() == EventType.IMPORTED ? ACKNOWLEDGE_BEFORE_NEXT_EVENT : ACKNOWLEDGE_NOW;
-        acknowledgementUrgency.set(Math.max(acknowledgementUrgency.get(), urgency));
+        acknowledgementUrgency = Math.max(acknowledgementUrgency, urgency);
         applyAndPublish(origin, event, runningHash);
     }
 

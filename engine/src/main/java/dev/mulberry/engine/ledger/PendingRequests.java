@@ -69,7 +69,7 @@ public final class PendingRequests extends RequestRows {
     private final PendingOverflow overflow;
 
     /** The set of sites whose last acknowledgement may cover requests that are still in {@link #waitQueues}. */
-    private final Scalar unfinishedAcknowledgements;
+    private int unfinishedAcknowledgements;
 
     /** Holds each live request at most once. */
     private final RowQueue reviewQueue;
@@ -91,7 +91,7 @@ public final class PendingRequests extends RequestRows {
         this.budget = budget;
         this.localSite = localSite;
         overflow = new PendingOverflow(store);
-        unfinishedAcknowledgements = store.createScalar("pendingRequests.unfinishedAcknowledgements");
+        store.addScalar("pendingRequests.unfinishedAcknowledgements", () -> unfinishedAcknowledgements, value -> unfinishedAcknowledgements = (int) value);
         reviewQueue = new RowQueue(store, "pendingRequests.reviewQueue", 1);
         Arrays.setAll(waitQueues, index -> new RowQueue(store, "pendingRequests.waitQueues" + index, WAIT_WIDTH));
     }
@@ -227,13 +227,13 @@ public final class PendingRequests extends RequestRows {
     }
 
     public boolean hasQueuedReview() {
-        return !reviewQueue.isEmpty() || unfinishedAcknowledgements.get() != Sites.EMPTY_SET;
+        return !reviewQueue.isEmpty() || unfinishedAcknowledgements != Sites.EMPTY_SET;
     }
 
     /** Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since, or is yet to be found. */
     public int takeQueuedReview() {
         if (reviewQueue.isEmpty()) {
-            applyAcknowledgement(Integer.numberOfTrailingZeros(unfinishedAcknowledgements.getInt()));
+            applyAcknowledgement(Integer.numberOfTrailingZeros(unfinishedAcknowledgements));
             return NO_ROW;
         }
         int request = (int) reviewQueue.removeHead();
@@ -337,12 +337,12 @@ public final class PendingRequests extends RequestRows {
         int remainingCount = controls.getRulesVersion() >= BOUNDED_WORK_RULES_VERSION
                 ? WorkBudget.MAX_ROWS_PER_LOOP
                 : Integer.MAX_VALUE;
-        unfinishedAcknowledgements.set(unfinishedAcknowledgements.get() & ~Sites.toSet(site));
+        unfinishedAcknowledgements = unfinishedAcknowledgements & ~Sites.toSet(site);
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             RowQueue waits = getWaitQueue(site, origin);
             while (!waits.isEmpty() && waits.get(waits.getHead(), WAIT_INDEX) <= logs.getImportedIndex(site, origin)) {
                 if (remainingCount-- == 0) {
-                    unfinishedAcknowledgements.set(unfinishedAcknowledgements.get() | Sites.toSet(site));
+                    unfinishedAcknowledgements = unfinishedAcknowledgements | Sites.toSet(site);
                     return;
                 }
                 budget.spendRows(1);

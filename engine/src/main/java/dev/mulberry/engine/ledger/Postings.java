@@ -88,7 +88,7 @@ public final class Postings extends RequestRows {
     private final RecentTable closedTotals;
 
     /** The number of postings with a minimum. While it is 0, a fill need not read its book's row. */
-    private final Scalar minimumCount;
+    private long minimumCount;
 
     /** Holds each live posting at most once. */
     private final RowQueue reviewQueue;
@@ -107,7 +107,7 @@ public final class Postings extends RequestRows {
                 "postings.closedTotals",
                 Math.max(1, maxRetainedRequests / REQUESTS_PER_CLOSED_POSTING),
                 CLOSED_POSTINGS_PER_BUCKET);
-        minimumCount = store.createScalar("postings.minimumCount");
+        store.addScalar("postings.minimumCount", () -> minimumCount, value -> minimumCount = value);
         reviewQueue = new RowQueue(store, "postings.reviewQueue", 1);
     }
 
@@ -144,6 +144,10 @@ public final class Postings extends RequestRows {
 
     public void prefetchPosting(int posting, CacheLineLoader loader) {
         loader.addLines(table.getAddress(posting), LINE_COUNT);
+    }
+
+    public void prefetchPostingsOfBook(int book, CacheLineLoader loader) {
+        trees.prefetchRows(book, LINE_COUNT, loader);
     }
 
     void prefetchAccount(int accountId, CacheLineLoader loader) {
@@ -256,7 +260,7 @@ public final class Postings extends RequestRows {
         accountLists.append(posted.getAccountId(), posting);
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(book, 1);
-            minimumCount.add(1);
+            minimumCount++;
         }
         if (getSuspendAfterMillis(posting) > 0) {
             queueReview(posting);
@@ -277,7 +281,7 @@ public final class Postings extends RequestRows {
         rematchIfMinimums(posting);
         if (getMinQuantity(posting) > 0) {
             books.addMinimumCount(getBook(posting), -1);
-            minimumCount.add(-1);
+            minimumCount--;
         }
         treeWriter.remove(posting);
         accountLists.remove(getAccountId(posting), posting);
@@ -334,7 +338,7 @@ public final class Postings extends RequestRows {
 
     /** With minimums, less of one posting can make an order fillable too. */
     void rematchIfMinimums(int posting) {
-        if (minimumCount.get() > 0 && books.hasMinimums(getBook(posting))) {
+        if (minimumCount > 0 && books.hasMinimums(getBook(posting))) {
             books.markRematchable(getBook(posting));
         }
     }

@@ -83,7 +83,7 @@ public final class RequestTable {
     private final Table accounts;
 
     /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
-    private final Scalar highestMassCancelId;
+    private long highestMassCancelId;
 
     private final ShardClock clock;
     private final OriginLogs logs;
@@ -100,7 +100,7 @@ public final class RequestTable {
             EngineSettings settings) {
         entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable("requestTable.accounts", ACCOUNT_WIDTH);
-        highestMassCancelId = store.createScalar("requestTable.highestMassCancelId");
+        store.addScalar("requestTable.highestMassCancelId", () -> highestMassCancelId, value -> highestMassCancelId = value);
         evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock);
         store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
         this.controls = controls;
@@ -199,7 +199,7 @@ public final class RequestTable {
                 Math.max(TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()), accounts.get(accountId, HIGHEST_ID));
         if (requestId - referenceId < MAX_MASS_CANCEL_LEAD && requestId > findMassCancelId(accountId, instrumentId)) {
             raiseHighestId(accountId, requestId);
-            highestMassCancelId.set(Math.max(highestMassCancelId.get(), requestId));
+            highestMassCancelId = Math.max(highestMassCancelId, requestId);
             appendEntry(accountId, MASS_CANCEL_KEY, instrumentId, requestId);
             appendEntry(
                     accountId,
@@ -211,7 +211,7 @@ public final class RequestTable {
 
     /** Returns the id of a recent mass cancel that covers the posting or order {@code requestId}, or 0. */
     public long findCoveringMassCancel(int accountId, long requestId, int instrumentId) {
-        if (requestId >= highestMassCancelId.get() || requestId >= accounts.get(accountId, HIGHEST_ID)) {
+        if (requestId >= highestMassCancelId || requestId >= accounts.get(accountId, HIGHEST_ID)) {
             return 0;
         }
         long massCancelId = Math.max(

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -27,6 +28,8 @@ public final class Reserves {
     /** The recipient of a park. */
     static final int TO_RESERVE = MAX_SITE_COUNT;
 
+    private static final int MAX_PREFETCHED_MOVES = 64;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int EPOCH = LAYOUT.addLong();
     private static final int HAS_PARKED = LAYOUT.addLong();
@@ -52,6 +55,7 @@ public final class Reserves {
     private final OriginLogs logs;
     private final Membership membership;
     private final Escrow escrow;
+    private final CacheLineLoader loader;
     private final int localSite;
 
     Reserves(StateStore store, OriginLogs logs, Membership membership, Escrow escrow, int localSite) {
@@ -62,6 +66,7 @@ public final class Reserves {
         this.logs = logs;
         this.membership = membership;
         this.escrow = escrow;
+        loader = store.getLoader();
         this.localSite = localSite;
     }
 
@@ -166,6 +171,9 @@ public final class Reserves {
 
     private void decideMoves(int custodian, long lastIndex, boolean chosen) {
         RowQueue moves = undecidedMoves[custodian];
+        if (moves.isEmpty() || moves.get(moves.getHead(), MOVE_INDEX) > lastIndex) {
+ return; }
+ prefetchPostings(moves, lastIndex);
         for (int move = moves.getHead();
                 move != NO_ROW && moves.get(move, MOVE_INDEX) <= lastIndex;
                 move = moves.getHead()) {
@@ -178,6 +186,15 @@ public final class Reserves {
             }
             moves.removeHead();
         }
+    }
+
+    private void prefetchPostings(RowQueue moves, long lastIndex) {
+        int move = moves.getHead();
+        for (int count = Math.min(moves.getCount(), MAX_PREFETCHED_MOVES); count > 0 && moves.get(move, MOVE_INDEX) <= lastIndex; count--) {
+            escrow.prefetchPosting(moves.getInt(move, MOVE_POSTING), loader);
+            move = moves.getNext(move);
+        }
+        loader.loadLines();
     }
 
     private void beginNextEpoch(int custodian) {

@@ -168,7 +168,7 @@ public final class RowPrefetcher {
             return;
         }
         int book = postings.getBook(posting);
-        books.prefetchRecord(book, loader);
+        if (access == ACCESS_WEIGHTS) { books.prefetchRecord(book, loader); } else { loader.addLine(books.getRecords().getAddress(book)); }
         trees.prefetchLeafEntry(posting, loader);
         if (access == ACCESS_RANK) {
             trees.prefetchRoot(book, loader);

@@ -25,21 +25,21 @@ public final class Transitions {
     private static final int KIND = 1;
 
     private final Table table;
-    private final Scalar count;
+    private int count;
 
     Transitions(StateStore store) {
         table = store.createTable("transitions.table", 1);
-        count = store.createScalar("transitions.count");
+        store.addScalar("transitions.count", () -> count, value -> count = (int) value);
     }
 
     public int getCount() {
-        return count.getInt();
+        return count;
     }
 
     void append(int site, int kind) {
         table.setInt(getCount(), SITE, site);
         table.setInt(getCount(), KIND, kind);
-        count.add(1);
+        count++;
     }
 
     int getSite(int transition) {

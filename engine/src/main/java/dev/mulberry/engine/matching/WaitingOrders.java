@@ -49,15 +49,15 @@ public final class WaitingOrders extends RequestRows {
     private final Table bookTotals;
 
     /** The first key of {@link #timers}, which is read after every command. */
-    private final Scalar nextTimerNanos;
+    private long nextTimerNanos;
 
     public WaitingOrders(StateStore store, Books books) {
         super(store, "waitingOrders", LAYOUT);
         this.books = books;
         priorityTrees = books.createOrderTrees(table, PRIORITY_COLUMNS);
         timers = new Treaps(store.createTable("waitingOrders.timerRoot", 1), 0, table, TIMER_COLUMNS);
-        nextTimerNanos = store.createScalar("waitingOrders.nextTimerNanos");
-        nextTimerNanos.set(NEVER);
+        store.addScalar("waitingOrders.nextTimerNanos", () -> nextTimerNanos, value -> nextTimerNanos = value);
+        nextTimerNanos = NEVER;
         accountLists =
                 new CircularLists(store, "waitingOrders.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_REVIEW_CURSOR + 1);
@@ -223,7 +223,7 @@ public final class WaitingOrders extends RequestRows {
             bookTotals.add(getBook(row), BOOK_TIMER_COUNT, 1);
         }
         int first = findNextTimer();
-        nextTimerNanos.set(first == NO_ROW ? NEVER : timers.getMajorKey(first));
+        nextTimerNanos = first == NO_ROW ? NEVER : timers.getMajorKey(first);
     }
 
     /** Returns the order with the earliest timer, or {@code NO_ROW}. */
@@ -232,7 +232,7 @@ public final class WaitingOrders extends RequestRows {
     }
 
     public long getNextTimerNanos() {
-        return nextTimerNanos.get();
+        return nextTimerNanos;
     }
 
     /** Most books have no waiting order, which their records tell without another cache miss. */

@@ -31,38 +31,39 @@ final class BlockDetector {
     private final SumTrees trees;
     private final DemandForecast forecast;
     private final Table bookRecords;
-    private final Scalar shardScore;
-    private final Scalar assumesBlocks;
+    private long shardScore;
+    private long assumesBlocks;
 
     BlockDetector(ShardState state, DemandForecast forecast) {
         this.state = state;
         trees = state.postings().getTrees();
         this.forecast = forecast;
         bookRecords = state.books().getRecords();
-        shardScore = state.store().createScalar("blockDetector.shardScore");
-        assumesBlocks = state.store().createScalar("blockDetector.assumesBlocks");
+        state.store().addScalar("blockDetector.shardScore", () -> shardScore, value -> shardScore = value);
+        state.store().addScalar("blockDetector.assumesBlocks", () -> assumesBlocks, value -> assumesBlocks = value);
     }
 
     /** Takes an order that the forecast has recorded, and returns whether the shard's assumption has changed. */
     boolean recordOrder(int book, long quantity) {
-        boolean hasLargeMean = isBlock(book, forecast.getMeanOrderQuantity(book));
-        if ((hasHistory(book) && !hasLargeMean) || getPostingCount(book) == 0 || !isEnabled()) {
+        long postingCount = getPostingCount(book);
+        long localHolding = trees.getTotal(book, state.getLocalSite());
+        long postingQuantity = state.books().getIssuedQuantity(book) / Math.max(1, postingCount);
+        boolean hasHistory = hasHistory(book);
+        boolean hasLargeMean = isBlock(forecast.getMeanOrderQuantity(book), postingCount, localHolding, postingQuantity);
+        if ((hasHistory && !hasLargeMean) || postingCount == 0 || !isEnabled()) {
             return false;
         }
-        int change = isBlock(book, (double) quantity) ? 1 : -1;
+        int change = isBlock((double) quantity, postingCount, localHolding, postingQuantity) ? 1 : -1;
         if (hasLargeMean) {
-            bookRecords.set(
-                    book,
-                    Books.BLOCK_SCORE,
-                    Math.clamp(bookRecords.get(book, Books.BLOCK_SCORE) + change, 0, MAX_SCORE));
+            bookRecords.set(book, Books.BLOCK_SCORE, Math.clamp(bookRecords.get(book, Books.BLOCK_SCORE) + change, 0, MAX_SCORE));
         }
-        if (hasHistory(book)) {
+        if (hasHistory) {
             return false;
         }
-        shardScore.set(Math.clamp(shardScore.get() + change, 0, MAX_SCORE));
-        boolean changes = shardScore.get() == (assumesBlocks.get() == 0 ? MAX_SCORE : 0);
+        shardScore = Math.clamp(shardScore + change, 0, MAX_SCORE);
+        boolean changes = shardScore == (assumesBlocks == 0 ? MAX_SCORE : 0);
         if (changes) {
-            assumesBlocks.set(1 - assumesBlocks.get());
+            assumesBlocks = 1 - assumesBlocks;
         }
         return changes;
     }
@@ -73,7 +74,7 @@ final class BlockDetector {
                 ? forecast.getMeanOrderQuantity(book) * MAX_SITE_COUNT > postingQuantity
                         && !forecast.isBusy(book)
                         && bookRecords.get(book, Books.BLOCK_SCORE) >= MIN_BOOK_SCORE
-                : assumesBlocks.get() != 0;
+                : assumesBlocks != 0;
         return expected && isEnabled();
     }
 
@@ -84,10 +85,8 @@ final class BlockDetector {
                 && trees.getTotal(book, state.getLocalSite()) > MIN_USEFUL_FRACTION * postingQuantity;
     }
 
-    /** The second condition implies the first, which saves most orders from reading the book's row. */
-    private boolean isBlock(int book, double quantity) {
-        return quantity * MAX_SITE_COUNT * getPostingCount(book) > trees.getTotal(book, state.getLocalSite())
-                && quantity * MAX_SITE_COUNT > getMeanPostingQuantity(book);
+    private static boolean isBlock(double quantity, long postingCount, long localHolding, long meanPostingQuantity) {
+        return quantity * MAX_SITE_COUNT > meanPostingQuantity && quantity * MAX_SITE_COUNT * postingCount > localHolding;
     }
 
     private boolean hasHistory(int book) {

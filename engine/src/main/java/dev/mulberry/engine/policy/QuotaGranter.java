@@ -48,7 +48,7 @@ final class QuotaGranter {
     private final Table claims;
 
     /** Saves reading a book's claim while the shard has none. */
-    private final Scalar lastClaimExpiryNanos;
+    private long lastClaimExpiryNanos;
 
     private final int localSite;
     private final Order order = new Order();
@@ -70,7 +70,7 @@ final class QuotaGranter {
         this.quotaRequester = quotaRequester;
         this.mover = mover;
         claims = state.store().createTable("quotaGranter.claims", CLAIM_LAYOUT.getWidth());
-        lastClaimExpiryNanos = state.store().createScalar("quotaGranter.lastClaimExpiryNanos");
+        state.store().addScalar("quotaGranter.lastClaimExpiryNanos", () -> lastClaimExpiryNanos, value -> lastClaimExpiryNanos = value);
         localSite = state.getLocalSite();
     }
 
@@ -111,7 +111,7 @@ final class QuotaGranter {
 
     /** Passes quota that has just arrived to the book's claim, if the claim cannot be met without it. */
     void forwardToClaim(int book) {
-        if (lastClaimExpiryNanos.get() <= state.clock().getShardTimeNanos() || !hasClaim(book)) {
+        if (lastClaimExpiryNanos <= state.clock().getShardTimeNanos() || !hasClaim(book)) {
             return;
         }
         grant.book = book;
@@ -128,7 +128,7 @@ final class QuotaGranter {
     private void recordClaim(int book, int requester, long timestamp, long limitRank, long required) {
         if (!hasClaim(book) || timestamp <= claims.get(book, CLAIM_TIMESTAMP)) {
             claims.set(book, CLAIM_EXPIRY_NANOS, state.clock().getShardTimeNanos() + state.getMaxRoundTripNanos());
-            lastClaimExpiryNanos.set(claims.get(book, CLAIM_EXPIRY_NANOS));
+            lastClaimExpiryNanos = claims.get(book, CLAIM_EXPIRY_NANOS);
             claims.set(book, CLAIM_SITE, requester);
             claims.set(book, CLAIM_TIMESTAMP, timestamp);
             claims.set(book, CLAIM_LIMIT_RANK, limitRank);

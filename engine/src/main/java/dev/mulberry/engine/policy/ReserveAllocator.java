@@ -1,5 +1,6 @@
 package dev.mulberry.engine.policy;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Escrow;
@@ -24,6 +25,7 @@ final class ReserveAllocator {
     /** Reviews fall on a grid of this many points per interval, so that they share entries. */
     private static final int GRID_POINTS_PER_INTERVAL = 64;
 
+    private static final int MAX_PREFETCHED_BOOKS = 16;
     private static final int MAX_POSTINGS_PER_REVIEW = 2 * Event.MAX_ITEM_COUNT;
 
     /** The share covers the forecast demand of this many idle intervals. */
@@ -44,16 +46,20 @@ final class ReserveAllocator {
     private final BlockDetector blockDetector;
     private final QuotaRequester requester;
     private final QuotaMover mover;
+    private final CacheLineLoader loader;
     private final int localSite;
 
     /** Holds when a book's review is due, or 0 while it is not in {@link #reviewQueue}. */
     private final Table bookRecords;
 
     private final RowQueue reviewQueue;
-    private final Scalar nextReviewNanos;
+    private long nextReviewNanos;
 
     /** Visits every book after the shard has begun or ceased to assume blocks. */
     private final RowScan blockScan;
+
+    /** How many books at the head of {@link #reviewQueue} are cached. A hint, so not part of the state. */
+    private int prefetchedBookCount;
 
     ReserveAllocator(
             ShardState state,
@@ -73,8 +79,9 @@ final class ReserveAllocator {
         this.orders = orders;
         this.forecast = forecast;
         this.mover = mover;
-        nextReviewNanos = state.store().createScalar("reserveAllocator.nextReviewNanos");
-        nextReviewNanos.set(Long.MAX_VALUE);
+        loader = state.store().getLoader();
+        state.store().addScalar("reserveAllocator.nextReviewNanos", () -> nextReviewNanos, value -> nextReviewNanos = value);
+        nextReviewNanos = Long.MAX_VALUE;
         localSite = state.getLocalSite();
         bookRecords = state.books().getRecords();
         reviewQueue = new RowQueue(state.store(), "reserveAllocator.reviewQueue", 1);
@@ -113,7 +120,7 @@ final class ReserveAllocator {
     }
 
     long getNextReviewNanos() {
-        return blockScan.isActive() ? 0 : nextReviewNanos.get();
+        return blockScan.isActive() ? 0 : nextReviewNanos;
     }
 
     /** Reviews the book that is due first. It is reviewed again while falling demand could free enough to park. */
@@ -125,6 +132,9 @@ final class ReserveAllocator {
             }
             return;
         }
+        if (--prefetchedBookCount <= 0) {
+ prefetchDueBooks();
+ }
         int book = (int) reviewQueue.removeHead();
         bookRecords.set(book, Books.PARKING_REVIEW_NANOS, 0);
         updateNextReview();
@@ -145,6 +155,17 @@ final class ReserveAllocator {
                 || parkSurplus(book, demand, idleShare)) {
             scheduleReview(book);
         }
+    }
+
+    private void prefetchDueBooks() {
+        int row = reviewQueue.getHead();
+        // The reviews of one interval are spread over its grid points.
+        prefetchedBookCount = Math.min(MAX_PREFETCHED_BOOKS, Math.ceilDiv(reviewQueue.getCount(), GRID_POINTS_PER_INTERVAL));
+        for (int count = 0; count < prefetchedBookCount; count++, row = reviewQueue.getNext(row)) {
+            state.books().prefetchRecord(reviewQueue.getInt(row, 0), loader);
+            trees.prefetchRoot(reviewQueue.getInt(row, 0), loader);
+        }
+        loader.loadLines();
     }
 
     /** Releases the book's reserve if this site could then fill a block, and returns whether it could. */
@@ -169,6 +190,8 @@ final class ReserveAllocator {
 
     /** Parks from the worst price up to the best {@code demand}, and returns whether it parked anything. */
     private boolean parkSurplus(int book, long demand, long idleShare) {
+        postings.prefetchPostingsOfBook(book, loader);
+        loader.loadLines();
         long keptPerPosting = Math.max(0, idleShare - demand) / trees.getTotal(book, Postings.WEIGHT_OFFERED);
         long unvisited = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
         long parked = 0;
@@ -193,7 +216,7 @@ final class ReserveAllocator {
         int firstBook = reviewQueue.getInt(reviewQueue.getHead(), 0);
         long dueNanos = bookRecords.get(firstBook, Books.PARKING_REVIEW_NANOS);
         long oneIfEmpty = 1L - Long.signum(dueNanos);
-        nextReviewNanos.set(dueNanos + oneIfEmpty * Long.MAX_VALUE);
+        nextReviewNanos = dueNanos + oneIfEmpty * Long.MAX_VALUE;
     }
 
     private double getKeptFraction() {

@@ -41,10 +41,10 @@ public final class Lifecycle {
     private final RowScan postingScan;
     private final RowScan pendingScan;
     private final RowScan bookScan;
-    private final Scalar scannedTransitionCount;
+    private long scannedTransitionCount;
 
     /** 1 if the sweep had the last scan step. It alternates with the scans, because an account can keep it busy. */
-    private final Scalar sweptLast;
+    private long sweptLast;
 
     private final Request request = new Request();
 
@@ -59,7 +59,7 @@ public final class Lifecycle {
         amends = new Amends(state, log, maintenance);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
         sweep = new WithdrawalSweep(state, orders, new WithdrawnRows(state, log, orders, cancels));
-        sweptLast = state.store().createScalar("lifecycle.sweptLast");
+        state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         massCancels = new MassCancels(state, log, sweep, rules3MassCancels);
         closes = new VenueCloses(state, log, sweep);
         deferredCancels = new DeferredCancels(state.store());
@@ -68,7 +68,7 @@ public final class Lifecycle {
         pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
         bookScan =
                 new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
-        scannedTransitionCount = state.store().createScalar("lifecycle.scannedTransitionCount");
+        state.store().addScalar("lifecycle.scannedTransitionCount", () -> scannedTransitionCount, value -> scannedTransitionCount = value);
     }
 
     /** Returns whether the request is an order that waits here, or a posting that no cancel has stopped here. */
@@ -132,7 +132,7 @@ public final class Lifecycle {
 
     /** Has every posting, pending request, remote order and book reviewed. */
     public void restartScans() {
-        scannedTransitionCount.set(state.transitions().getCount());
+        scannedTransitionCount = state.transitions().getCount();
         maintenance.beginScan();
         postingScan.restart();
         pendingScan.restart();
@@ -167,11 +167,11 @@ public final class Lifecycle {
 
     public void runScanStep() {
         long nowNanos = state.clock().getShardTimeNanos();
-        if (sweep.getNextStepNanos() <= nowNanos && (sweptLast.get() == 0 || getNextShardScanNanos() > nowNanos)) {
-            sweptLast.set(1);
+        if (sweep.getNextStepNanos() <= nowNanos && (sweptLast == 0 || getNextShardScanNanos() > nowNanos)) {
+            sweptLast = 1;
             sweep.runStep();
         } else {
-            sweptLast.set(0);
+            sweptLast = 0;
             runShardScanStep();
         }
     }
@@ -246,7 +246,7 @@ public final class Lifecycle {
     }
 
     private boolean hasUnscannedTransition() {
-        return scannedTransitionCount.get() < state.transitions().getCount();
+        return scannedTransitionCount < state.transitions().getCount();
     }
 
     private void cancelOrderOfRemoteRequest() {

@@ -24,10 +24,10 @@ final class PostingMaintenance {
     private final int localSite;
 
     /** The earliest shard time at which a posting's suspension timeout passes, or 0. */
-    private final Scalar nextSuspensionNanos;
+    private long nextSuspensionNanos;
 
     /** 1 if a frozen posting or a resting order may be waiting for this site's reserve to become usable. */
-    private final Scalar awaitsReserve;
+    private long awaitsReserve;
 
     PostingMaintenance(ShardState state, EventLog log, QuotaMover mover) {
         this.state = state;
@@ -36,26 +36,26 @@ final class PostingMaintenance {
         this.log = log;
         this.mover = mover;
         localSite = state.getLocalSite();
-        nextSuspensionNanos = state.store().createScalar("postingMaintenance.nextSuspensionNanos");
-        awaitsReserve = state.store().createScalar("postingMaintenance.awaitsReserve");
+        state.store().addScalar("postingMaintenance.nextSuspensionNanos", () -> nextSuspensionNanos, value -> nextSuspensionNanos = value);
+        state.store().addScalar("postingMaintenance.awaitsReserve", () -> awaitsReserve, value -> awaitsReserve = value);
     }
 
     /** Returns the shard time from which all postings need another review. */
     long getNextScanNanos() {
-        if (awaitsReserve.get() != 0 && mover.isReserveUsable()) {
+        if (awaitsReserve != 0 && mover.isReserveUsable()) {
             return 0;
         }
-        return nextSuspensionNanos.get() == 0 ? Long.MAX_VALUE : nextSuspensionNanos.get();
+        return nextSuspensionNanos == 0 ? Long.MAX_VALUE : nextSuspensionNanos;
     }
 
     /** Has the shard scanned once its reserve is usable. */
     void awaitUsableReserve() {
-        awaitsReserve.set(1);
+        awaitsReserve = 1;
     }
 
     void beginScan() {
-        nextSuspensionNanos.set(0);
-        awaitsReserve.set(mover.isReserveUsable() ? 0 : 1);
+        nextSuspensionNanos = 0;
+        awaitsReserve = mover.isReserveUsable() ? 0 : 1;
     }
 
     void reviewPosting(int posting) {
@@ -107,8 +107,8 @@ final class PostingMaintenance {
                     + postings.getSuspendAfterMillis(posting) * ShardClock.NANOS_PER_MILLI;
             suspend = dueNanos <= state.clock().getShardTimeNanos()
                     || postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED);
-            if (!suspend && (nextSuspensionNanos.get() == 0 || dueNanos < nextSuspensionNanos.get())) {
-                nextSuspensionNanos.set(dueNanos);
+            if (!suspend && (nextSuspensionNanos == 0 || dueNanos < nextSuspensionNanos)) {
+                nextSuspensionNanos = dueNanos;
             }
         }
         if (suspend != postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED)) {

@@ -24,12 +24,12 @@ final class VenueCloses {
     private final WithdrawalSweep sweep;
 
     /** The last numbers in this site's log. */
-    private final Scalar loggedCloseCount;
+    private long loggedCloseCount;
 
-    private final Scalar loggedPostingCloseCount;
+    private long loggedPostingCloseCount;
 
     /** The highest number in any log. */
-    private final Scalar knownPostingCloseCount;
+    private long knownPostingCloseCount;
 
     VenueCloses(ShardState state, EventLog log, WithdrawalSweep sweep) {
         this.state = state;
@@ -37,26 +37,26 @@ final class VenueCloses {
         scopes = state.withdrawals().getScopes();
         this.log = log;
         this.sweep = sweep;
-        loggedCloseCount = state.store().createScalar("venueCloses.loggedCloseCount");
-        loggedPostingCloseCount = state.store().createScalar("venueCloses.loggedPostingCloseCount");
-        knownPostingCloseCount = state.store().createScalar("venueCloses.knownPostingCloseCount");
+        state.store().addScalar("venueCloses.loggedCloseCount", () -> loggedCloseCount, value -> loggedCloseCount = value);
+        state.store().addScalar("venueCloses.loggedPostingCloseCount", () -> loggedPostingCloseCount, value -> loggedPostingCloseCount = value);
+        state.store().addScalar("venueCloses.knownPostingCloseCount", () -> knownPostingCloseCount, value -> knownPostingCloseCount = value);
     }
 
     boolean hasDueEvent() {
-        return controls.getCloseCount() > loggedCloseCount.get()
-                || controls.getPostingCloseCount() > loggedPostingCloseCount.get();
+        return controls.getCloseCount() > loggedCloseCount
+                || controls.getPostingCloseCount() > loggedPostingCloseCount;
     }
 
     /** Must precede any fill once the shard can append events. */
     void logDueEvents() {
-        if (controls.getCloseCount() > loggedCloseCount.get()) {
-            loggedCloseCount.set(controls.getCloseCount());
+        if (controls.getCloseCount() > loggedCloseCount) {
+            loggedCloseCount = controls.getCloseCount();
             log.append(log.beginEvent(EventType.VENUE_CLOSED).set(EventField.EPOCH, controls.getCloseCount()));
             state.withdrawals().expireOrdersBefore(state.clock().getLastTimestamp());
             sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
         }
         long closeNumber = controls.getPostingCloseCount();
-        if (closeNumber > loggedPostingCloseCount.get()) {
+        if (closeNumber > loggedPostingCloseCount) {
             log.append(log.beginEvent(EventType.POSTINGS_WITHDRAWN).set(EventField.EPOCH, closeNumber));
             withdrawPostings(state.getLocalSite(), closeNumber);
         }
@@ -71,20 +71,20 @@ final class VenueCloses {
         } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
             withdrawPostings(origin, event.get(EventField.EPOCH));
         } else if (event.getType() == EventType.VENUE_CLOSED && origin == state.getLocalSite()) {
-            loggedCloseCount.set(event.get(EventField.EPOCH));
+            loggedCloseCount = event.get(EventField.EPOCH);
         }
     }
 
     private void withdrawPostings(int origin, long closeNumber) {
         int scope = state.withdrawals().findOrCreateScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS);
-        if (closeNumber > knownPostingCloseCount.get()) {
-            knownPostingCloseCount.set(closeNumber);
+        if (closeNumber > knownPostingCloseCount) {
+            knownPostingCloseCount = closeNumber;
             scopes.addMassCancel(scope, origin, closeNumber, /* ageMillis= */ 0);
         } else {
             scopes.addCopy(scope, origin, closeNumber, /* ageMillis= */ 0);
         }
         if (origin == state.getLocalSite()) {
-            loggedPostingCloseCount.set(closeNumber);
+            loggedPostingCloseCount = closeNumber;
         }
         sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
     }

@@ -20,13 +20,18 @@ public final class Contacts {
     private final SmallTable sites;
     private final Membership membership;
 
+    /** Derived from {@link #sites}, because nearly every event reads it. */
+    private int reachableSites = Sites.ALL;
+
     public Contacts(StateStore store, Membership membership) {
         sites = store.createSmallTable("contacts.sites", MAX_SITE_COUNT, LAYOUT.getWidth());
         this.membership = membership;
+        store.addRestoreListener(this::updateReachableSites);
     }
 
     public void updateContact(int site, boolean reachable, long roundTripNanos, long silenceNanos, long nowNanos) {
         sites.set(site, UNREACHABLE, reachable ? 0 : 1);
+        updateReachableSites();
         sites.set(site, SILENT_SINCE_NANOS, nowNanos - Math.clamp(silenceNanos, 0, MAX_DURATION_NANOS));
         if (roundTripNanos > 0) {
             sites.set(site, ROUND_TRIP_NANOS, Math.min(roundTripNanos, MAX_DURATION_NANOS));
@@ -34,7 +39,7 @@ public final class Contacts {
     }
 
     public boolean isReachable(int site) {
-        return sites.get(site, UNREACHABLE) == 0;
+        return Sites.contains(reachableSites, site);
     }
 
     /** Returns whether quota may be exchanged with the site. */
@@ -44,13 +49,7 @@ public final class Contacts {
 
     /** Returns the set of available sites, this one included. */
     public int getAvailableSites() {
-        int availableSites = Sites.EMPTY_SET;
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (isAvailable(site)) {
-                availableSites |= Sites.toSet(site);
-            }
-        }
-        return availableSites;
+        return membership.getActiveSites() & reachableSites;
     }
 
     public long getRoundTripNanos(int site) {
@@ -64,6 +63,13 @@ public final class Contacts {
                 getRoundTripIfAvailable(Sites.getFirstPeer(localSite), rulesVersion),
                 getRoundTripIfAvailable(Sites.getSecondPeer(localSite), rulesVersion));
         return maxNanos > 0 ? maxNanos : DEFAULT_ROUND_TRIP_NANOS;
+    }
+
+    private void updateReachableSites() {
+        reachableSites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            reachableSites |= sites.get(site, UNREACHABLE) == 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
     }
 
     private long getRoundTripIfAvailable(int site, int rulesVersion) {

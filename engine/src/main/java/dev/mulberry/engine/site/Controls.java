@@ -14,58 +14,58 @@ public final class Controls {
     private static final int PARK_PERCENT = 2;
     private static final int PARK_IDLE_MILLIS = 3;
 
-    private final Scalar version;
-    private final Scalar venueHalted;
+    private long version;
+    private int venueHalted;
     private final IntMap haltedInstruments;
     private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
     private final SmallTable policyValues;
-    private final Scalar rulesVersion;
-    private final Scalar closeCount;
-    private final Scalar postingCloseCount;
+    private int rulesVersion;
+    private int closeCount;
+    private int postingCloseCount;
 
     public Controls(StateStore store) {
-        version = store.createScalar("controls.version");
-        venueHalted = store.createScalar("controls.venueHalted");
+        store.addScalar("controls.version", () -> version, value -> version = value);
+        store.addScalar("controls.venueHalted", () -> venueHalted, value -> venueHalted = (int) value);
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
         instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
         policyValues = store.createSmallTable("controls.policyValues", PARK_IDLE_MILLIS + 1, 1);
-        rulesVersion = store.createScalar("controls.rulesVersion");
-        closeCount = store.createScalar("controls.closeCount");
-        postingCloseCount = store.createScalar("controls.postingCloseCount");
+        store.addScalar("controls.rulesVersion", () -> rulesVersion, value -> rulesVersion = (int) value);
+        store.addScalar("controls.closeCount", () -> closeCount, value -> closeCount = (int) value);
+        store.addScalar("controls.postingCloseCount", () -> postingCloseCount, value -> postingCloseCount = (int) value);
         setPolicySettings(PolicySettings.DEFAULT);
     }
 
     public void beginEntry(int entryRulesVersion) {
-        rulesVersion.set(entryRulesVersion);
+        rulesVersion = entryRulesVersion;
     }
 
     /** Returns the version of the rules that the current entry was logged under, and must be applied under. */
     public int getRulesVersion() {
-        return rulesVersion.getInt();
+        return rulesVersion;
     }
 
     public long getVersion() {
-        return version.get();
+        return version;
     }
 
     public void raiseVersion(long newVersion) {
-        version.set(Math.max(version.get(), newVersion));
+        version = Math.max(version, newVersion);
     }
 
     public boolean isHalted(int instrumentId) {
-        return venueHalted.get() != 0 || haltedInstruments.get(instrumentId) != 0;
+        return venueHalted != 0 || haltedInstruments.get(instrumentId) != 0;
     }
 
     /** Sets the halt of one instrument or, for a negative id, of the venue. Returns whether it changed. */
     public boolean setHalted(int instrumentId, boolean halted) {
         int value = halted ? 1 : 0;
-        int oldValue = instrumentId < 0 ? venueHalted.getInt() : haltedInstruments.get(instrumentId);
+        int oldValue = instrumentId < 0 ? venueHalted : haltedInstruments.get(instrumentId);
         if (instrumentId < 0) {
-            venueHalted.set(value);
+            venueHalted = value;
         } else {
             haltedInstruments.put(instrumentId, value);
         }
@@ -78,17 +78,17 @@ public final class Controls {
 
     /** Returns how many closes the operator has ordered. */
     public int getCloseCount() {
-        return closeCount.getInt();
+        return closeCount;
     }
 
     /** Returns how many of them cancel all postings. */
     public int getPostingCloseCount() {
-        return postingCloseCount.getInt();
+        return postingCloseCount;
     }
 
     public void raiseCloseCounts(int newCloseCount, int newPostingCloseCount) {
-        closeCount.set(Math.max(getCloseCount(), newCloseCount));
-        postingCloseCount.set(Math.max(getPostingCloseCount(), newPostingCloseCount));
+        closeCount = Math.max(getCloseCount(), newCloseCount);
+        postingCloseCount = Math.max(getPostingCloseCount(), newPostingCloseCount);
     }
 
     public InstrumentControls getInstruments() {

@@ -24,18 +24,26 @@ public final class Membership {
 
     private final SmallTable sites;
     private final Table cutoffsByIncarnation;
-    private final Scalar localIncarnation;
+    private int localIncarnation;
     private final OriginLogs logs;
     private final int localSite;
     private final int siteCount;
 
+    // Derived by updateStatus, because nearly every event reads them.
+    private int activeSites;
+    private int closedSites;
+    private boolean joining;
+    private boolean localSiteRetired;
+
     public Membership(StateStore store, OriginLogs logs, int localSite, int siteCount) {
         sites = store.createSmallTable("membership.sites", MAX_SITE_COUNT, LAYOUT.getWidth());
         cutoffsByIncarnation = store.createTable("membership.cutoffsByIncarnation", MAX_SITE_COUNT);
-        localIncarnation = store.createScalar("membership.localIncarnation");
+        store.addScalar("membership.localIncarnation", () -> localIncarnation, value -> localIncarnation = (int) value);
         this.logs = logs;
         this.localSite = localSite;
         this.siteCount = siteCount;
+        store.addRestoreListener(this::updateStatus);
+        updateStatus();
     }
 
     public int getIncarnation(int site) {
@@ -52,20 +60,16 @@ public final class Membership {
 
     /** Returns whether the site exists and may be given quota. */
     public boolean isActive(int site) {
-        return site < siteCount && !isRetired(site, getIncarnation(site));
+        return site < siteCount && Sites.contains(activeSites, site);
     }
 
     public int getActiveSites() {
-        int activeSites = Sites.EMPTY_SET;
-        for (int site = 0; site < siteCount; site++) {
-            activeSites |= isActive(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
-        }
         return activeSites;
     }
 
     /** Returns whether the site's log is closed and no replacement has joined. */
     public boolean isClosed(int site) {
-        return sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site);
+        return Sites.contains(closedSites, site);
     }
 
     /** Returns whether the site can log an event that this one does not have yet. */
@@ -89,11 +93,11 @@ public final class Membership {
 
     /** Returns whether this engine is a replacement that is still importing the history before its start. */
     public boolean isJoining() {
-        return getIncarnation(localSite) < localIncarnation.get();
+        return joining;
     }
 
     public boolean isLocalSiteRetired() {
-        return isRetired(localSite, localIncarnation.getInt());
+        return localSiteRetired;
     }
 
     public long getCutoffIndex(int site, int incarnation) {
@@ -127,8 +131,9 @@ public final class Membership {
     public void orderJoin(int site, int incarnation) {
         raiseValue(site, RETIRED_INCARNATION_COUNT, incarnation);
         raiseValue(site, ADMITTED_INCARNATION, incarnation);
-        if (site == localSite && logs.getLastIndex(localSite) == 0 && incarnation > localIncarnation.get()) {
-            localIncarnation.set(incarnation);
+        if (site == localSite && logs.getLastIndex(localSite) == 0 && incarnation > localIncarnation) {
+            localIncarnation = incarnation;
+ updateStatus();
         }
     }
 
@@ -140,7 +145,7 @@ public final class Membership {
     }
 
     public boolean isJoinVoteDue(int peer) {
-        return isAdmitted(peer, getIncarnation(peer) + 1) && awaitsJoinVote(peer, localSite);
+        return awaitsJoinVote(peer, localSite) && isAdmitted(peer, getIncarnation(peer) + 1);
     }
 
     /** Returns whether the join of {@code peer} lacks only the vote of a site that has been retired since. */
@@ -161,19 +166,19 @@ public final class Membership {
         orderRetirement(site, getIncarnation(site));
         cutoffsByIncarnation.set(getIncarnation(site), site, logs.getLastIndex(site));
         // Only the closed site can have voted to retire a survivor, and its replacement must not inherit that vote.
-        sites.set(Sites.getFirstPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
-        sites.set(Sites.getSecondPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        setValue(Sites.getFirstPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
+        setValue(Sites.getSecondPeer(site), RETIRE_VOTERS, Sites.EMPTY_SET);
         return true;
     }
 
     /** Applies a SITE_JOINED event. The second one starts the new incarnation. */
     public void applyJoinVote(int voter, int site, long timestamp) {
         raiseValue(site, ADMITTED_INCARNATION, getIncarnation(site) + 1);
-        sites.set(site, JOIN_TIMESTAMP, Math.max(sites.get(site, JOIN_TIMESTAMP), timestamp));
+        setValue(site, JOIN_TIMESTAMP, Math.max(sites.get(site, JOIN_TIMESTAMP), timestamp));
         if (addVote(site, JOIN_VOTERS, voter)) {
-            sites.add(site, INCARNATION, 1);
-            sites.set(site, RETIRE_VOTERS, Sites.EMPTY_SET);
-            sites.set(site, JOIN_VOTERS, Sites.EMPTY_SET);
+            setValue(site, INCARNATION, sites.get(site, INCARNATION) + 1);
+            setValue(site, RETIRE_VOTERS, Sites.EMPTY_SET);
+            setValue(site, JOIN_VOTERS, Sites.EMPTY_SET);
         }
     }
 
@@ -188,11 +193,27 @@ public final class Membership {
     /** Returns whether both peers of {@code site} have now voted. */
     private boolean addVote(int site, int votersColumn, int voter) {
         int voters = sites.getInt(site, votersColumn) | Sites.toSet(voter);
-        sites.set(site, votersColumn, voters);
+        setValue(site, votersColumn, voters);
         return voters == Sites.getPeerSet(site);
     }
 
+    private void setValue(int site, int column, long value) {
+        sites.set(site, column, value);
+        updateStatus();
+    }
+
+    private void updateStatus() {
+        activeSites = Sites.EMPTY_SET;
+        closedSites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            activeSites |= site < siteCount && !isRetired(site, getIncarnation(site)) ? Sites.toSet(site) : Sites.EMPTY_SET;
+            closedSites |= sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        joining = getIncarnation(localSite) < localIncarnation;
+        localSiteRetired = isRetired(localSite, localIncarnation);
+    }
+
     private void raiseValue(int site, int column, int minimum) {
-        sites.set(site, column, Math.max(sites.getInt(site, column), minimum));
+        setValue(site, column, Math.max(sites.getInt(site, column), minimum));
     }
 }

@@ -8,24 +8,24 @@ import dev.mulberry.engine.state.StateStore;
 public final class ShardClock {
     public static final long NANOS_PER_MILLI = 1_000_000;
 
-    private final Scalar shardTimeNanos;
-    private final Scalar lastTimestamp;
+    private long shardTimeNanos;
+    private long lastTimestamp;
 
     /** Valid during one entry, so not part of the state. */
     private long wallNanos;
 
     public ShardClock(StateStore store) {
-        shardTimeNanos = store.createScalar("shardClock.shardTimeNanos");
-        lastTimestamp = store.createScalar("shardClock.lastTimestamp");
+        store.addScalar("shardClock.shardTimeNanos", () -> shardTimeNanos, value -> shardTimeNanos = value);
+        store.addScalar("shardClock.lastTimestamp", () -> lastTimestamp, value -> lastTimestamp = value);
     }
 
     public void beginEntry(long entryWallNanos, long entryShardTimeNanos) {
         wallNanos = entryWallNanos;
-        shardTimeNanos.set(Math.max(shardTimeNanos.get(), entryShardTimeNanos));
+        shardTimeNanos = Math.max(shardTimeNanos, entryShardTimeNanos);
     }
 
     public long getShardTimeNanos() {
-        return shardTimeNanos.get();
+        return shardTimeNanos;
     }
 
     /** Returns the first multiple of {@code intervalNanos} after the current shard time. */
@@ -38,16 +38,16 @@ public final class ShardClock {
     }
 
     public long getLastTimestamp() {
-        return lastTimestamp.get();
+        return lastTimestamp;
     }
 
     public long issueTimestamp() {
-        long timestamp = HybridTimestamp.computeNext(lastTimestamp.get(), wallNanos);
-        lastTimestamp.set(timestamp);
+        long timestamp = HybridTimestamp.computeNext(lastTimestamp, wallNanos);
+        lastTimestamp = timestamp;
         return timestamp;
     }
 
     public void mergeTimestamp(long remoteTimestamp) {
-        lastTimestamp.set(HybridTimestamp.mergeRemote(lastTimestamp.get(), remoteTimestamp));
+        lastTimestamp = HybridTimestamp.mergeRemote(lastTimestamp, remoteTimestamp);
     }
 }

@@ -5,39 +5,37 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import java.util.stream.IntStream;
 
 /** A map from non-negative ints to ints, in which 0 means absent. */
-public final class IntMap {
+public final class IntMap extends KeyedRows {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int VALUE = LAYOUT.addInt();
 
-    private final KeyedRows rows;
-
     public IntMap(StateStore store, String name) {
-        rows = new KeyedRows(store, name, LAYOUT);
+        super(store, name, LAYOUT);
     }
 
     public boolean isEmpty() {
-        return rows.getCount() == 0;
+        return getCount() == 0;
     }
 
     public int get(int key) {
-        int row = rows.getCount() == 0 ? NO_ROW : rows.findRow(key, 0);
-        return row == NO_ROW ? 0 : rows.getTable().getInt(row, VALUE);
+        int row = getCount() == 0 ? NO_ROW : findRow(key, 0);
+        return row == NO_ROW ? 0 : table.getInt(row, VALUE);
     }
 
     public void put(int key, int value) {
-        int row = rows.findRow(key, 0);
+        int row = findRow(key, 0);
         if (row != NO_ROW) {
-            rows.deleteRow(row);
+            deleteRow(row);
         }
         if (value != 0) {
-            rows.getTable().setInt(rows.insertRow(key, 0), VALUE, value);
+            table.setInt(insertRow(key, 0), VALUE, value);
         }
     }
 
     public int[] getSortedKeys() {
-        return IntStream.rangeClosed(1, rows.getLastRow())
-                .filter(rows::isLive)
-                .map(row -> (int) rows.getFirstKey(row))
+        return IntStream.rangeClosed(1, getLastRow())
+                .filter(this::isLive)
+                .map(row -> (int) getFirstKey(row))
                 .sorted()
                 .toArray();
     }

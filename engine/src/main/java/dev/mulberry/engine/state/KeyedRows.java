@@ -14,12 +14,12 @@ public class KeyedRows extends RowPool {
     private static final int BUCKETS_PER_ROW = 2;
 
     private final Table buckets;
-    private final Scalar splitCount;
+    private int splitCount;
 
     public KeyedRows(StateStore store, String name, RowLayout layout) {
         super(store, name, layout.getWidth());
         buckets = store.createTable(name + ".buckets", 1);
-        splitCount = store.createScalar(name + ".splitCount");
+        store.addScalar(name + ".splitCount", () -> splitCount, value -> splitCount = (int) value);
     }
 
     /** Returns a layout that has this class's columns, for the caller to extend. */
@@ -33,8 +33,9 @@ public class KeyedRows extends RowPool {
     /** Adds a row whose other columns are 0. */
     public final int insertRow(long firstKey, long secondKey) {
         int row = allocateRow();
-        table.set(row, FIRST_KEY, firstKey);
-        table.set(row, SECOND_KEY, secondKey);
+        long address = table.getWritableAddress(row);
+        Cells.set(address, FIRST_KEY, firstKey);
+        Cells.set(address, SECOND_KEY, secondKey);
         while (getBucketCount() < BUCKETS_PER_ROW * getCount()) {
             splitNextBucket();
         }
@@ -44,7 +45,7 @@ public class KeyedRows extends RowPool {
 
     /** Returns a row with the key, or {@link Table#NO_ROW}. */
     public final int findRow(long firstKey, long secondKey) {
-        return searchChain(getChain(computeBucket(firstKey, secondKey)), firstKey, secondKey);
+        return getCount() == 0 ? NO_ROW : searchChain(getChain(computeBucket(firstKey, secondKey)), firstKey, secondKey);
     }
 
     /** Returns the next row with the key of {@code row}, or {@link Table#NO_ROW}. */
@@ -114,7 +115,7 @@ public class KeyedRows extends RowPool {
         int bucket = getBucketCount() - Integer.highestOneBit(getBucketCount());
         int row = getChain(bucket);
         setChain(bucket, NO_ROW);
-        splitCount.add(1);
+        splitCount++;
         while (row != NO_ROW) {
             int next = table.getInt(row, NEXT_IN_BUCKET);
             linkRow(row);
@@ -136,7 +137,7 @@ public class KeyedRows extends RowPool {
     }
 
     private int getBucketCount() {
-        return INITIAL_BUCKET_COUNT + splitCount.getInt();
+        return INITIAL_BUCKET_COUNT + splitCount;
     }
 
     private void setChain(int bucket, int row) {

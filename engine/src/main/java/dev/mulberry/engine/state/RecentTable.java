@@ -23,8 +23,8 @@ public final class RecentTable {
     private final Table entries;
     private final Table buckets;
     private final CacheLineLoader loader;
-    private final Scalar lastSequence;
-    private final Scalar evictedSequence;
+    private long lastSequence;
+    private long evictedSequence;
     private final int capacity;
     private final int ringMask;
     private final int bucketMask;
@@ -35,8 +35,8 @@ public final class RecentTable {
         entries = store.createTable(name + ".entries", LAYOUT.getWidth());
         buckets = store.createTable(name + ".buckets", 1);
         loader = store.getLoader();
-        lastSequence = store.createScalar(name + ".lastSequence");
-        evictedSequence = store.createScalar(name + ".evictedSequence");
+        store.addScalar(name + ".lastSequence", () -> lastSequence, value -> lastSequence = value);
+        store.addScalar(name + ".evictedSequence", () -> evictedSequence, value -> evictedSequence = value);
         this.capacity = capacity;
         // With spare room in the ring, the newest entries never share a page with the oldest, which can be discarded.
         ringMask = 2 * Math.max(capacity, entries.getRowsPerBlock()) - 1;
@@ -44,7 +44,7 @@ public final class RecentTable {
     }
 
     public int getCount() {
-        return (int) (lastSequence.get() - evictedSequence.get());
+        return (int) (lastSequence - evictedSequence);
     }
 
     /** Adds an entry that hides any older one with its key, evicting the oldest entry if the table is full. */
@@ -52,7 +52,7 @@ public final class RecentTable {
         if (getCount() == capacity) {
             evictOldest();
         }
-        long sequence = lastSequence.add(1);
+        long sequence = ++lastSequence;
         long address = entries.getWritableAddress(getRow(sequence));
         Cells.set(address, FIRST_KEY, firstKey);
         Cells.set(address, SECOND_KEY, secondKey);
@@ -66,10 +66,10 @@ public final class RecentTable {
 
     /** Returns the key's newest value, or {@link #ABSENT}. */
     public long find(long firstKey, long secondKey) {
-        long lastLinked = lastSequence.get() - lastSequence.get() % BATCH_SIZE;
+        long lastLinked = lastSequence - lastSequence % BATCH_SIZE;
         long chainStart = buckets.get(computeBucket(firstKey, secondKey), 0);
-        long sequence = lastSequence.get() > lastLinked ? lastSequence.get() : chainStart;
-        while (sequence > evictedSequence.get()) {
+        long sequence = lastSequence > lastLinked ? lastSequence : chainStart;
+        while (sequence > evictedSequence) {
             int row = getRow(sequence);
             if (entries.get(row, SECOND_KEY) == secondKey && entries.get(row, FIRST_KEY) == firstKey) {
                 return entries.get(row, VALUE);
@@ -89,7 +89,7 @@ public final class RecentTable {
 
     /** Returns the first key of the entry that {@code olderCount} entries precede. */
     public long getFirstKeyAt(int olderCount) {
-        return entries.get(getRow(evictedSequence.get() + 1 + olderCount), FIRST_KEY);
+        return entries.get(getRow(evictedSequence + 1 + olderCount), FIRST_KEY);
     }
 
     public long getOldestSecondKey() {
@@ -105,7 +105,7 @@ public final class RecentTable {
     }
 
     public void evictOldest() {
-        int row = getRow(evictedSequence.add(1));
+        int row = getRow(++evictedSequence);
         if (capacity >= ROWS_PER_PAGE && ((row + 1) & (ROWS_PER_PAGE - 1)) == 0) {
             entries.discardPage(row);
         }
@@ -114,15 +114,15 @@ public final class RecentTable {
     /** Rebuilds the chains of a table that was restored from one with another number of buckets. */
     public void rebuildChains() {
         buckets.discardAllPages();
-        long firstBatchEnd = (evictedSequence.get() / BATCH_SIZE + 1) * BATCH_SIZE;
-        for (long sequence = firstBatchEnd; sequence <= lastSequence.get(); sequence += BATCH_SIZE) {
+        long firstBatchEnd = (evictedSequence / BATCH_SIZE + 1) * BATCH_SIZE;
+        for (long sequence = firstBatchEnd; sequence <= lastSequence; sequence += BATCH_SIZE) {
             linkBatch(sequence);
         }
     }
 
     /** Links the batch of entries that ends at {@code throughSequence}. */
     private void linkBatch(long throughSequence) {
-        long firstSequence = Math.max(throughSequence - BATCH_SIZE, evictedSequence.get()) + 1;
+        long firstSequence = Math.max(throughSequence - BATCH_SIZE, evictedSequence) + 1;
         int count = (int) (throughSequence - firstSequence) + 1;
         for (int index = 0; index < count; index++) {
             int row = getRow(firstSequence + index);
@@ -139,7 +139,7 @@ public final class RecentTable {
     }
 
     private int getOldestRow() {
-        return getRow(evictedSequence.get() + 1);
+        return getRow(evictedSequence + 1);
     }
 
     private int getRow(long sequence) {

@@ -5,15 +5,15 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 /** Allocates the rows of a table. A free row keeps its free-list link, negated, in column 0; a live row may not. */
 public class RowPool {
     protected final Table table;
-    private final Scalar lastRow;
-    private final Scalar firstFreeRow;
-    private final Scalar count;
+    private int lastRow;
+    private int firstFreeRow;
+    private int count;
 
     RowPool(StateStore store, String name, int width) {
         table = store.createTable(name, width);
-        lastRow = store.createScalar(name + ".lastRow");
-        firstFreeRow = store.createScalar(name + ".firstFreeRow");
-        count = store.createScalar(name + ".count");
+        store.addScalar(name + ".lastRow", () -> lastRow, value -> lastRow = (int) value);
+        store.addScalar(name + ".firstFreeRow", () -> firstFreeRow, value -> firstFreeRow = (int) value);
+        store.addScalar(name + ".count", () -> count, value -> count = (int) value);
     }
 
     public final Table getTable() {
@@ -21,12 +21,12 @@ public class RowPool {
     }
 
     public final int getCount() {
-        return count.getInt();
+        return count;
     }
 
     /** Returns the highest row that was ever allocated, which bounds a scan. */
     public final int getLastRow() {
-        return lastRow.getInt();
+        return lastRow;
     }
 
     /** Returns whether {@code row}, which must have been allocated at some time, is allocated now. */
@@ -35,19 +35,19 @@ public class RowPool {
     }
 
     final int allocateRow() {
-        count.add(1);
-        int row = firstFreeRow.getInt();
+        count++;
+        int row = firstFreeRow;
         if (row == NO_ROW) {
-            return (int) lastRow.add(1);
+            return ++lastRow;
         }
-        firstFreeRow.set(~table.get(row, 0));
+        firstFreeRow = (int) ~table.get(row, 0);
         table.clearRow(row);
         return row;
     }
 
     final void freeRow(int row) {
-        count.add(-1);
-        table.set(row, 0, ~firstFreeRow.get());
-        firstFreeRow.set(row);
+        count--;
+        table.set(row, 0, ~firstFreeRow);
+        firstFreeRow = row;
     }
 }

@@ -3,36 +3,29 @@ package dev.mulberry.engine.state;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 /** A first-in, first-out queue of rows of longs. Its user bounds it. */
-public final class RowQueue {
+public final class RowQueue extends RowPool {
     private static final int NEXT = 0;
     private static final int FIRST_VALUE = 1;
 
-    private final RowPool pool;
-    private final Table table;
-    private final Scalar head;
-    private final Scalar tail;
+    private int head;
+    private int tail;
 
     public RowQueue(StateStore store, String name, int width) {
-        pool = new RowPool(store, name, FIRST_VALUE + width);
-        table = pool.getTable();
-        head = store.createScalar(name + ".head");
-        tail = store.createScalar(name + ".tail");
+        super(store, name, FIRST_VALUE + width);
+        store.addScalar(name + ".head", () -> head, value -> head = (int) value);
+        store.addScalar(name + ".tail", () -> tail, value -> tail = (int) value);
     }
 
     public RowPool getPool() {
-        return pool;
+        return this;
     }
 
     public boolean isEmpty() {
         return getHead() == NO_ROW;
     }
 
-    public int getCount() {
-        return pool.getCount();
-    }
-
     public int getHead() {
-        return head.getInt();
+        return head;
     }
 
     public int getNext(int row) {
@@ -41,14 +34,14 @@ public final class RowQueue {
 
     /** Appends a row with {@code firstValue} in column 0 and zeros in the others. */
     public int append(long firstValue) {
-        int row = pool.allocateRow();
+        int row = allocateRow();
+        Cells.set(table.getWritableAddress(row), FIRST_VALUE, firstValue);
         if (isEmpty()) {
-            head.set(row);
+            head = row;
         } else {
-            table.set(tail.getInt(), NEXT, row);
+            Cells.set(table.getWritableAddress(tail), NEXT, row);
         }
-        tail.set(row);
-        set(row, 0, firstValue);
+        tail = row;
         return row;
     }
 
@@ -56,8 +49,8 @@ public final class RowQueue {
     public long removeHead() {
         int row = getHead();
         long firstValue = get(row, 0);
-        head.set(getNext(row));
-        pool.freeRow(row);
+        head = getNext(row);
+        freeRow(row);
         return firstValue;
     }
 

@@ -91,7 +91,7 @@ final class SnapshotReader {
     }
 
     private void readScalar(String name, CellSource source) throws IOException {
-        requirePart(store.findScalar(name), name).set(source.readCell());
+        requirePart(store.findScalar(name), name).setter().accept(source.readCell());
     }
 
     private void readSmallTable(String name, int width, int rowCount, CellSource source) throws IOException {

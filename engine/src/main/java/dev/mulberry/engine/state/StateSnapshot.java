@@ -27,10 +27,10 @@ public final class StateSnapshot implements AutoCloseable {
     private record Named<T>(String name, T content) {}
 
     StateSnapshot(
-            SortedMap<String, Scalar> scalars,
+            SortedMap<String, StateStore.ScalarAccessor> scalars,
             SortedMap<String, SmallTable> smallTables,
             SortedMap<String, Table> tables) {
-        this.scalars = captureParts(scalars, Scalar::get);
+        this.scalars = captureParts(scalars, scalar -> scalar.getter().getAsLong());
         this.smallTables = captureParts(smallTables, SmallTable::copy);
         this.tables = captureParts(tables, Table::capture);
     }

@@ -1,5 +1,9 @@
 package dev.mulberry.engine.state;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.LongConsumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -11,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns every table and scalar of one engine. Components create them in their constructors only, and keep no replicated
- * value in a Java field.
+ * value in a Java field that {@link #addScalar} has not registered.
  *
  * <p>Snapshots identify each part by its name, so a released name never changes. A new part, or a new last row or column,
  * needs no new format: restoring an older snapshot leaves it as it was created. Entries of older rules versions must not
@@ -20,12 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class StateStore {
     private final SortedMap<String, Table> tables = new TreeMap<>();
     private final SortedMap<String, SmallTable> smallTables = new TreeMap<>();
-    private final SortedMap<String, Scalar> scalars = new TreeMap<>();
+    private final SortedMap<String, ScalarAccessor> scalars = new TreeMap<>();
     private final Map<String, Table> obsoleteTables = new HashMap<>();
     private final Map<String, ColumnRange> mergedTables = new HashMap<>();
+    private final List<Runnable> restoreListeners = new ArrayList<>();
     private final RowMeter rowMeter = new RowMeter();
     private final PageArena arena = new PageArena();
     private final CacheLineLoader loader = new CacheLineLoader();
+
+    record ScalarAccessor(LongSupplier getter, LongConsumer setter) {}
 
     record ColumnRange(Table table, int firstColumn, int width) {}
 
@@ -46,7 +53,14 @@ public final class StateStore {
     }
 
     public Scalar createScalar(String name) {
-        return addPart(scalars, name, new Scalar());
+        Scalar scalar = new Scalar();
+        addScalar(name, scalar::get, scalar::set);
+        return scalar;
+    }
+
+    /** Makes a component's own field part of the state. On the order path, that saves the cache miss of a {@link Scalar}. */
+    public void addScalar(String name, LongSupplier getter, LongConsumer setter) {
+        addPart(scalars, name, new ScalarAccessor(getter, setter));
     }
 
     /** Creates a table that only older formats hold. The next {@link #restore} fills it, for the caller to convert. */
@@ -58,6 +72,11 @@ public final class StateStore {
     public void addMergedTable(String name, Table table, int firstColumn, int width) {
         Objects.checkFromIndexSize(firstColumn, width, table.getWidth());
         addPart(mergedTables, name, new ColumnRange(table, firstColumn, width));
+    }
+
+    /** Has {@code listener} run after {@link #restore}, to recompute the fields that a component derives from its state. */
+    public void addRestoreListener(Runnable listener) {
+        restoreListeners.add(listener);
     }
 
     public StateSnapshot captureSnapshot() {
@@ -72,6 +91,7 @@ public final class StateStore {
     public int restore(InputStream input) throws IOException {
         int formatVersion = new SnapshotReader(this, input).readSnapshot();
         obsoleteTables.clear();
+        restoreListeners.forEach(Runnable::run);
         return formatVersion;
     }
 
@@ -100,7 +120,7 @@ public final class StateStore {
     }
 
     @Nullable
-    Scalar findScalar(String name) {
+    ScalarAccessor findScalar(String name) {
         return scalars.get(name);
     }
 

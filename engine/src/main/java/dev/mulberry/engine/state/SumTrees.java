@@ -89,6 +89,11 @@ public final class SumTrees {
         nodes.prefetchLaterEntries(getRoot(tree), loader);
     }
 
+    /** Adds the first {@code lineCount} cache lines of each row, if the tree is one node. It reads that node. */
+    public void prefetchRows(int tree, int lineCount, CacheLineLoader loader) {
+        nodes.prefetchRows(getRoot(tree), lineCount, loader);
+    }
+
     /** Adds the row's entry and its node's header. It reads the row. */
     public void prefetchLeafEntry(int row, CacheLineLoader loader) {
         nodes.prefetchEntry(nodes.getLeafEntry(row), loader);

@@ -107,7 +107,10 @@ public final class Table {
     }
 
     void clearRow(int row) {
-        Cells.copyBytes(ZERO_PAGE, getWritableAddress(row), rowBytes);
+        long address = getWritableAddress(row);
+        for (int column = 0; column < width; column++) {
+            Cells.set(address, column, 0);
+        }
     }
 
     static int computeRowsPerBlock(int width) {

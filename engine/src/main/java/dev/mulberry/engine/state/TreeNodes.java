@@ -41,17 +41,17 @@ final class TreeNodes {
     private final Table table;
     private final Table indexedRows;
     private final int entryColumn;
-    private final Scalar allocatedNodeCount;
-    private final Scalar firstFreeNode;
-    private final Scalar thresholdsUsed;
+    private int allocatedNodeCount;
+    private int firstFreeNode;
+    private long thresholdsUsed;
 
     TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
         table = store.createTable(name, WIDTH);
         this.indexedRows = indexedRows;
         this.entryColumn = entryColumn;
-        allocatedNodeCount = store.createScalar(name + ".allocatedNodeCount");
-        thresholdsUsed = store.createScalar(name + ".thresholdsUsed");
-        firstFreeNode = store.createScalar(name + ".firstFreeNode");
+        store.addScalar(name + ".allocatedNodeCount", () -> allocatedNodeCount, value -> allocatedNodeCount = (int) value);
+        store.addScalar(name + ".thresholdsUsed", () -> thresholdsUsed, value -> thresholdsUsed = value);
+        store.addScalar(name + ".firstFreeNode", () -> firstFreeNode, value -> firstFreeNode = (int) value);
     }
 
     static int getRoot(int tree) {
@@ -137,7 +137,7 @@ final class TreeNodes {
 
     /** Returns false until any threshold has been set, so that trees without them need not maintain minimums. */
     boolean hasThresholds() {
-        return thresholdsUsed.get() != 0;
+        return thresholdsUsed != 0;
     }
 
     int getThreshold(int entry) {
@@ -145,7 +145,7 @@ final class TreeNodes {
     }
 
     void setThreshold(int entry, int threshold) {
-        thresholdsUsed.set(threshold > 0 ? 1 : thresholdsUsed.get());
+        thresholdsUsed = threshold > 0 ? 1 : thresholdsUsed;
         table.setInt(entry, THRESHOLD, threshold);
     }
 
@@ -309,6 +309,14 @@ final class TreeNodes {
         }
     }
 
+    /** Adds {@code lineCount} lines of each row of a leaf. */
+    void prefetchRows(int node, int lineCount, CacheLineLoader loader) {
+        long header = table.getAddress(node);
+        for (long order = getHeight(node) == 0 ? Cells.get(header, ORDER) : 0; order != 0; order >>>= SLOT_BITS) {
+            loader.addLines(indexedRows.getAddress(Cells.getInt(getSlotAddress(header, order), CHILD)), lineCount);
+        }
+    }
+
     void prefetchEntry(int entry, CacheLineLoader loader) {
         long header = table.getAddress(getNode(entry));
         loader.addLine(header);
@@ -316,12 +324,12 @@ final class TreeNodes {
     }
 
     int allocateNode(int height) {
-        int node = firstFreeNode.getInt();
+        int node = firstFreeNode;
         if (node == NO_ROW) {
-            node = getRoot(allocatedNodeCount.getInt()) + ROWS_PER_PAGE;
-            allocatedNodeCount.add(1);
+            node = getRoot(allocatedNodeCount) + ROWS_PER_PAGE;
+            allocatedNodeCount++;
         } else {
-            firstFreeNode.set(table.getInt(node, NEXT_FREE_NODE));
+            firstFreeNode = table.getInt(node, NEXT_FREE_NODE);
         }
         setHeight(node, height);
         return node;
@@ -329,8 +337,8 @@ final class TreeNodes {
 
     /** Frees an empty node. */
     void freeNode(int node) {
-        table.setInt(node, NEXT_FREE_NODE, firstFreeNode.getInt());
-        firstFreeNode.set(node);
+        table.setInt(node, NEXT_FREE_NODE, firstFreeNode);
+        firstFreeNode = node;
     }
 
     private static int findIndex(long order, int entry) {
