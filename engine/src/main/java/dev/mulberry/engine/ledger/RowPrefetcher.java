@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.StateStore;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.state.CacheLineLoader;
@@ -32,6 +33,9 @@ public final class RowPrefetcher {
     private static final int CAPACITY = 48;
     private static final int MAX_PASS_COUNT = 3;
 
+    /** A smaller batch uses too few of the pools. */
+    private static final int MIN_LOOKUPS_FOR_POOLS = 8;
+
     private static final class Lookups {
         final long[] firstKeys = new long[CAPACITY];
         final long[] secondKeys = new long[CAPACITY];
@@ -52,6 +56,7 @@ public final class RowPrefetcher {
 
     private final Lookups postingLookups = new Lookups();
     private final Lookups bookLookups = new Lookups();
+    private final StateStore store;
     private final CacheLineLoader loader;
     private final Postings postings;
     private final SumTrees trees;
@@ -60,7 +65,8 @@ public final class RowPrefetcher {
     private int requestCount;
 
     public RowPrefetcher(ShardState state) {
-        loader = state.store().getLoader();
+        store = state.store();
+        loader = store.getLoader();
         postings = state.postings();
         trees = postings.getTrees();
         books = state.books();
@@ -91,6 +97,9 @@ public final class RowPrefetcher {
     }
 
     public void loadRows() {
+        if (getLookupCount() >= MIN_LOOKUPS_FOR_POOLS) {
+ store.prefetchPools();
+ }
         requests.prefetchEvictions(requestCount, loader);
         requestCount = 0;
         loader.loadLines();

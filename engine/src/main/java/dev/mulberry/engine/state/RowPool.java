@@ -11,6 +11,7 @@ public class RowPool {
 
     RowPool(StateStore store, String name, int width) {
         table = store.createTable(name, width);
+        store.addPool(this);
         store.addScalar(name + ".lastRow", () -> lastRow, value -> lastRow = (int) value);
         store.addScalar(name + ".firstFreeRow", () -> firstFreeRow, value -> firstFreeRow = (int) value);
         store.addScalar(name + ".count", () -> count, value -> count = (int) value);
@@ -32,6 +33,10 @@ public class RowPool {
     /** Returns whether {@code row}, which must have been allocated at some time, is allocated now. */
     public final boolean isLive(int row) {
         return table.get(row, 0) >= 0;
+    }
+
+    final long getFreeRowAddress() {
+        return table.getAddress(firstFreeRow);
     }
 
     final int allocateRow() {

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.state;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -31,6 +32,7 @@ public final class StateStore {
     private final RowMeter rowMeter = new RowMeter();
     private final PageArena arena = new PageArena();
     private final CacheLineLoader loader = new CacheLineLoader();
+    private RowPool[] pools = {};
 
     record ScalarAccessor(LongSupplier getter, LongConsumer setter) {}
 
@@ -101,6 +103,18 @@ public final class StateStore {
         if (!hasOpenSnapshot()) {
             arena.close();
         }
+    }
+
+    /** Adds to the loader the rows that each pool and queue will use next. The loop also loads those objects, with overlapping misses. */
+    public void prefetchPools() {
+        for (RowPool pool : pools) {
+            loader.addLine(pool.getFreeRowAddress());
+        }
+    }
+
+    void addPool(RowPool pool) {
+        pools = Arrays.copyOf(pools, pools.length + 1);
+        pools[pools.length - 1] = pool;
     }
 
     /** Creates a table that is not part of the state. */
