@@ -67,6 +67,9 @@ final class EntryProcessor {
     /** Valid during one entry, so not part of the state. */
     private boolean hasUnfinishedImports;
 
+    /** No work is due before this shard time, as of the end of the last entry. Derived, and 0 until the first entry. */
+    private long idleUntilNanos;
+
     EntryProcessor(ShardState state, WaitingOrders orders, EngineListener listener, EntryPrefetcher prefetcher) {
         this.prefetcher = prefetcher;
         this.state = state;
@@ -88,8 +91,12 @@ final class EntryProcessor {
     }
 
     void applyEntry(DirectBuffer entry, int offset, int length) {
+        int previousRulesVersion = state.controls().getRulesVersion();
         beginEntry(entry, offset, length);
-        runDueWork();
+        long nowNanos = state.clock().getShardTimeNanos();
+        if (idleUntilNanos <= nowNanos || state.controls().getRulesVersion() != previousRulesVersion) {
+            runDueWork();
+        }
         int limit = offset + length;
         int position = offset + EntryWriter.HEADER_BYTES;
         while (limit - position >= Integer.BYTES + HEADER_BYTES) {
@@ -105,7 +112,11 @@ final class EntryProcessor {
             position += commandLength;
         }
         finishImports();
-        runBackgroundWork();
+        idleUntilNanos = computeDueNanos();
+        if (idleUntilNanos <= nowNanos) {
+            runBackgroundWork();
+            idleUntilNanos = computeDueNanos();
+        }
         listener.onEntryWork(budget.getInputCount(), state.budget().getSpentRowCount());
     }
 
@@ -133,15 +144,20 @@ final class EntryProcessor {
     }
 
     long getNextDeadlineNanos() {
+        long nowNanos = state.clock().getShardTimeNanos();
+        return idleUntilNanos > nowNanos ? idleUntilNanos : Math.max(nowNanos, computeDueNanos());
+    }
+
+    /** Returns the shard time, possibly past, from which {@link #runDueWork} or {@link #runBackgroundWork} has work. */
+    private long computeDueNanos() {
         if (state.membership().isJoining() || state.membership().isLocalSiteRetired()) {
             return ShardEngine.NO_DEADLINE;
         }
-        long nowNanos = state.clock().getShardTimeNanos();
         if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
-            return nowNanos;
+            return 0;
         }
         long orderNanos = Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
-        return Math.max(nowNanos, Math.min(orderNanos, lifecycle.getNextScanNanos()));
+        return Math.min(orderNanos, lifecycle.getNextScanNanos());
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {

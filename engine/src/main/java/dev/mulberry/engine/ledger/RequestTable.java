@@ -123,12 +123,11 @@ public final class RequestTable {
 
     /** Returns the shard time from which {@link #evictExpired} frees the memory of a burst that no request has followed. */
     public long getIdleEvictionNanos() {
-        if (entries.getCount() <= settings.minRetainedRequests() + IDLE_SURPLUS_COUNT
-                || controls.getRulesVersion() < IDLE_EVICTION_RULES_VERSION) {
-            return Long.MAX_VALUE;
-        }
-        return ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT)
-                + settings.requestRetentionNanos();
+        long dueNanos = ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT) + settings.requestRetentionNanos();
+        // No branch: the first surplus arises after the open, and would deoptimize the compiled callers.
+        int surplusCount = entries.getCount() - settings.minRetainedRequests() - IDLE_SURPLUS_COUNT;
+        long neverMask = ((surplusCount - 1) | (controls.getRulesVersion() - IDLE_EVICTION_RULES_VERSION)) >> (Integer.SIZE - 1);
+        return (dueNanos & ~neverMask) | (Long.MAX_VALUE & neverMask);
     }
 
     /** Evicts one batch of expired entries at most, and returns their number. */
