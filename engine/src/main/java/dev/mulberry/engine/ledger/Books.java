@@ -1,5 +1,7 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.PageGeometry;
+import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.state.CacheLineLoader;
@@ -31,6 +33,7 @@ public final class Books {
     public static final int BLOCK_SCORE = LAYOUT.addLong();
     public static final int NEXT_QUOTA_PREFETCH_NANOS = LAYOUT.addLong();
 
+    public static final PageGeometry GEOMETRY = PageGeometry.ofWidth(LAYOUT.getWidth());
     private static final int LINE_COUNT = Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE);
 
     private final KeyedRows rows;
@@ -42,6 +45,7 @@ public final class Books {
     Books(StateStore store) {
         rows = new KeyedRows(store, "books", LAYOUT);
         table = rows.getTable();
+        table.fixGeometry(GEOMETRY);
         store.addMergedTable("reserveAllocator.reviewNanos", table, PARKING_REVIEW_NANOS, 1);
         store.addMergedTable("demandForecast.books", table, FORECAST, FORECAST_WIDTH);
         store.addMergedTable("blockDetector.bookScores", table, BLOCK_SCORE, 1);
@@ -76,7 +80,7 @@ public final class Books {
     }
 
     public void prefetchRecord(int book, CacheLineLoader loader) {
-        loader.addLines(table.getAddress(book), LINE_COUNT);
+        loader.addLines(getAddress(book), LINE_COUNT);
     }
 
     public int getInstrumentId(int book) {
@@ -89,29 +93,29 @@ public final class Books {
 
     /** Returns whether any posting has a minimum. If none has, sums of quota tell exactly what an order can fill. */
     public boolean hasMinimums(int book) {
-        return table.getInt(book, MINIMUM_COUNT) > 0;
+        return Cells.getInt(getAddress(book), MINIMUM_COUNT) > 0;
     }
 
     /** Returns all that was issued to the book's live postings, modulo 2^64. */
     public long getIssuedQuantity(int book) {
-        return table.get(book, ISSUED_QUANTITY);
+        return Cells.get(getAddress(book), ISSUED_QUANTITY);
     }
 
     /** Returns the sum of the totals of the book's live postings, which bounds every other sum over the book. */
     public long getPostedQuantity(int book) {
-        return getIssuedQuantity(book) - table.get(book, RETIRED_QUANTITY);
+        return getIssuedQuantity(book) - Cells.get(getAddress(book), RETIRED_QUANTITY);
     }
 
     /** Notes that quantity appeared at some site or price, so waiting orders and the policy should look again. */
     public void markReplenished(int book) {
-        if (table.getInt(book, REPLENISHED) == 0) {
-            table.setInt(book, REPLENISHED, 1);
+        if (Cells.getInt(getAddress(book), REPLENISHED) == 0) {
+            Cells.setInt(getWritableAddress(book), REPLENISHED, 1);
             replenishedBooks.append(book);
         }
     }
 
     public boolean hasWaitingOrders(int book) {
-        return table.getInt(book, ORDER_ROOT) != NO_ROW;
+        return Cells.getInt(getAddress(book), ORDER_ROOT) != NO_ROW;
     }
 
     /** Creates the trees of the waiting orders, whose roots are in the books' rows. */
@@ -125,7 +129,7 @@ public final class Books {
 
     public int takeReplenishedBook() {
         int book = (int) replenishedBooks.removeHead();
-        table.setInt(book, REPLENISHED, 0);
+        Cells.setInt(getWritableAddress(book), REPLENISHED, 0);
         return book;
     }
 
@@ -141,14 +145,22 @@ public final class Books {
     }
 
     void addIssuedQuantity(int book, long delta) {
-        table.add(book, ISSUED_QUANTITY, delta);
+        Cells.add(getWritableAddress(book), ISSUED_QUANTITY, delta);
     }
 
     void addRetiredQuantity(int book, long delta) {
-        table.add(book, RETIRED_QUANTITY, delta);
+        Cells.add(getWritableAddress(book), RETIRED_QUANTITY, delta);
     }
 
     void addMinimumCount(int book, int delta) {
-        table.addInt(book, MINIMUM_COUNT, delta);
+        Cells.addInt(getWritableAddress(book), MINIMUM_COUNT, delta);
+    }
+
+    private long getAddress(int book) {
+        return table.getAddress(book, GEOMETRY);
+    }
+
+    private long getWritableAddress(int book) {
+        return table.getWritableAddress(book, GEOMETRY);
     }
 }

@@ -110,7 +110,7 @@ public final class Escrow {
 
     /** Returns the sum of all shares and reserves. */
     public long getRemaining(int posting) {
-        long balances = table.getAddress(posting) + BALANCES_OFFSET;
+        long balances = getAddress(posting) + BALANCES_OFFSET;
         return Cells.get(balances, ISSUED) - Cells.get(balances, RETIRED) - Cells.get(balances, FILLED) - Cells.get(balances, IN_DOUBT);
     }
 
@@ -130,7 +130,7 @@ public final class Escrow {
 
     /** Returns whether a park or release of the posting is not yet known to be chosen or void. */
     public boolean hasUndecidedMove(int posting) {
-        return table.getInt(posting, Postings.UNDECIDED_COUNT) > 0;
+        return Cells.getInt(getAddress(posting), Postings.UNDECIDED_COUNT) > 0;
     }
 
     public long getTotalShare(int site) {
@@ -159,7 +159,7 @@ public final class Escrow {
 
     /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
     public boolean hasPredecessorBalances(int posting) {
-        return transitions.hasClosure(localSite, table.getInt(posting, Postings.TRANSITION_COUNT));
+        return transitions.hasClosure(localSite, Cells.getInt(getAddress(posting), Postings.TRANSITION_COUNT));
     }
 
     /**
@@ -167,7 +167,7 @@ public final class Escrow {
      * {@link #hasPredecessorBalances}.
      */
     public void applyTransitions(int posting) {
-        int seenCount = table.getInt(posting, Postings.TRANSITION_COUNT);
+        int seenCount = Cells.getInt(getAddress(posting), Postings.TRANSITION_COUNT);
         if (seenCount != transitions.getCount()) {
             applyUnseenTransitions(posting, seenCount);
         }
@@ -191,7 +191,7 @@ public final class Escrow {
             }
         }
         postings.setHome(posting, transitions.resolveSuccessor(postings.getHome(posting), seenCount));
-        table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
+        Cells.setInt(getWritableAddress(posting), Postings.TRANSITION_COUNT, transitions.getCount());
         verifyAndIndex(posting);
     }
 
@@ -202,7 +202,7 @@ public final class Escrow {
     int openPosting(int origin, Event posted) {
         int posting = postings.createPosting(origin, posted);
         lots.recordPosting(posting, origin, posted.getInstrumentId());
-        table.setInt(posting, Postings.TRANSITION_COUNT, transitions.getCount());
+        Cells.setInt(getWritableAddress(posting), Postings.TRANSITION_COUNT, transitions.getCount());
         issueQuantity(posting, posted.get(EventField.QUANTITY));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             addBalance(posting, SHARES + site, posted.get(EventField.getQuantityField(site)));
@@ -232,7 +232,7 @@ public final class Escrow {
     }
 
     void applyFill(int posting, int site, long quantity) {
-        long address = table.getWritableAddress(posting);
+        long address = getWritableAddress(posting);
         moveBalance(posting, address + BALANCES_OFFSET, SHARES + site, FILLED, quantity);
         long remaining = verifyBalances(posting, address + BALANCES_OFFSET);
         if (Cells.get(address, Postings.MIN_QUANTITY) == 0 && isOffered(address, remaining)) {
@@ -286,7 +286,7 @@ public final class Escrow {
 
     /** A move between another site's share and its reserve changes no weight, and so need not load the book. */
     private void finishReserveMove(int posting, boolean mayChangeWeights) {
-        long address = table.getAddress(posting);
+        long address = getAddress(posting);
         if (mayChangeWeights
                 || !isOffered(address, verifyBalances(posting, address + BALANCES_OFFSET))
                 || postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
@@ -307,7 +307,7 @@ public final class Escrow {
     }
 
     private void lockReserveMove(int posting, int custodian, int recipient, long quantity, int sign) {
-        table.addInt(posting, Postings.UNDECIDED_COUNT, sign);
+        Cells.addInt(getWritableAddress(posting), Postings.UNDECIDED_COUNT, sign);
         if (custodian == localSite) {
             addBalance(posting, recipient == Reserves.TO_RESERVE ? LOCKED_SHARE : LOCKED_RESERVE, sign * quantity);
         }
@@ -341,7 +341,7 @@ public final class Escrow {
 
     /** Checks the equation, computes {@link #weights}, and returns whether the posting is offered. */
     private boolean verifyAndWeigh(int posting) {
-        long address = table.getAddress(posting);
+        long address = getAddress(posting);
         long balances = address + BALANCES_OFFSET;
         boolean offered = isOffered(address, verifyBalances(posting, balances));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -378,7 +378,7 @@ public final class Escrow {
     }
 
     private void moveBalance(int posting, int source, int destination, long quantity) {
-        moveBalance(posting, table.getWritableAddress(posting) + BALANCES_OFFSET, source, destination, quantity);
+        moveBalance(posting, getWritableAddress(posting) + BALANCES_OFFSET, source, destination, quantity);
     }
 
     private void moveBalance(int posting, long balances, int source, int destination, long quantity) {
@@ -390,16 +390,16 @@ public final class Escrow {
     }
 
     private void addBalance(int posting, int balance, long delta) {
-        requireNonNegative(posting, table.add(posting, Postings.BALANCES + balance, delta));
+        requireNonNegative(posting, Cells.add(getWritableAddress(posting), Postings.BALANCES + balance, delta));
         shardTotals.add(0, balance, delta);
     }
 
     private long getBalance(int posting, int balance) {
-        return table.get(posting, Postings.BALANCES + balance);
+        return Cells.get(getAddress(posting), Postings.BALANCES + balance);
     }
 
     private long subtractBalances(int posting, int minuend, int subtrahend) {
-        long balances = table.getAddress(posting) + BALANCES_OFFSET;
+        long balances = getAddress(posting) + BALANCES_OFFSET;
         return Cells.get(balances, minuend) - Cells.get(balances, subtrahend);
     }
 
@@ -421,5 +421,13 @@ public final class Escrow {
                                 postings.getAccountId(posting),
                                 postings.getRequestId(posting),
                                 Arrays.toString(balances)));
+    }
+
+    private long getAddress(int posting) {
+        return table.getAddress(posting, Postings.GEOMETRY);
+    }
+
+    private long getWritableAddress(int posting) {
+        return table.getWritableAddress(posting, Postings.GEOMETRY);
     }
 }

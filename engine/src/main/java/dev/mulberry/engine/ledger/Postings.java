@@ -1,5 +1,7 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.state.PageGeometry;
+import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -79,6 +81,7 @@ public final class Postings extends RequestRows {
     /** The timestamp of the POSTED event, or 0 if that precedes every scope of {@link Withdrawals}. */
     static final int POSTED_TIMESTAMP = LAYOUT.addLong();
 
+    static final PageGeometry GEOMETRY = PageGeometry.ofWidth(LAYOUT.getWidth());
     private static final int LINE_COUNT = Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE);
 
     private final Books books;
@@ -98,6 +101,7 @@ public final class Postings extends RequestRows {
 
     Postings(StateStore store, Books books, int maxRetainedRequests) {
         super(store, "postings", LAYOUT);
+        table.fixGeometry(GEOMETRY);
         this.books = books;
         trees = new SumTrees(store, "postings.trees", table, TREE_ENTRY);
         treeWriter = new SumTreeWriter(trees);
@@ -143,7 +147,7 @@ public final class Postings extends RequestRows {
     }
 
     public void prefetchPosting(int posting, CacheLineLoader loader) {
-        loader.addLines(table.getAddress(posting), LINE_COUNT);
+        loader.addLines(getAddress(posting), LINE_COUNT);
     }
 
     public void prefetchPostingsOfBook(int book, CacheLineLoader loader) {
@@ -164,7 +168,7 @@ public final class Postings extends RequestRows {
     }
 
     public int getBook(int posting) {
-        return table.getInt(posting, BOOK);
+        return Cells.getInt(getAddress(posting), BOOK);
     }
 
     public long getRank(int posting) {
@@ -186,28 +190,28 @@ public final class Postings extends RequestRows {
     }
 
     public long getMinQuantity(int posting) {
-        return table.get(posting, MIN_QUANTITY);
+        return Cells.get(getAddress(posting), MIN_QUANTITY);
     }
 
     /** Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes. */
     public int getPostingSite(int posting) {
-        return (table.getInt(posting, FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
+        return (Cells.getInt(getAddress(posting), FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
     }
 
     public int getHome(int posting) {
-        return (table.getInt(posting, FLAGS) >> HOME_SHIFT) & SITE_MASK;
+        return (Cells.getInt(getAddress(posting), FLAGS) >> HOME_SHIFT) & SITE_MASK;
     }
 
     public long getLastAmendId(int posting) {
-        return table.get(posting, LAST_AMEND_ID);
+        return Cells.get(getAddress(posting), LAST_AMEND_ID);
     }
 
     public int getSuspendAfterMillis(int posting) {
-        return table.getInt(posting, SUSPEND_AFTER_MILLIS);
+        return Cells.getInt(getAddress(posting), SUSPEND_AFTER_MILLIS);
     }
 
     public boolean hasAnyFlag(int posting, int flags) {
-        return (table.getInt(posting, FLAGS) & flags) != 0;
+        return (Cells.getInt(getAddress(posting), FLAGS) & flags) != 0;
     }
 
     /**
@@ -251,10 +255,10 @@ public final class Postings extends RequestRows {
     int createPosting(int origin, Event posted) {
         int posting = insertRequest(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
         int book = books.findOrCreate(posted.getInstrumentId(), posted.getSide());
-        table.setInt(posting, BOOK, book);
-        table.setInt(posting, FLAGS, (origin << POSTING_SITE_SHIFT) | (origin << HOME_SHIFT));
-        table.set(posting, MIN_QUANTITY, posted.get(EventField.MIN_QUANTITY));
-        table.setInt(posting, SUSPEND_AFTER_MILLIS, posted.getInt(EventField.SUSPEND_AFTER_MILLIS));
+        Cells.setInt(getWritableAddress(posting), BOOK, book);
+        Cells.setInt(getWritableAddress(posting), FLAGS, (origin << POSTING_SITE_SHIFT) | (origin << HOME_SHIFT));
+        Cells.set(getWritableAddress(posting), MIN_QUANTITY, posted.get(EventField.MIN_QUANTITY));
+        Cells.setInt(getWritableAddress(posting), SUSPEND_AFTER_MILLIS, posted.getInt(EventField.SUSPEND_AFTER_MILLIS));
         insertIntoBook(
                 posting, Books.computeRank(posted.getSide(), posted.get(EventField.PRICE)), posted.getTimestamp());
         accountLists.append(posted.getAccountId(), posting);
@@ -329,11 +333,11 @@ public final class Postings extends RequestRows {
     }
 
     void setHome(int posting, int site) {
-        table.addInt(posting, FLAGS, (site - getHome(posting)) << HOME_SHIFT);
+        Cells.addInt(getWritableAddress(posting), FLAGS, (site - getHome(posting)) << HOME_SHIFT);
     }
 
     void setLastAmendId(int posting, long requestId) {
-        table.set(posting, LAST_AMEND_ID, requestId);
+        Cells.set(getWritableAddress(posting), LAST_AMEND_ID, requestId);
     }
 
     /** With minimums, less of one posting can make an order fillable too. */
@@ -341,5 +345,13 @@ public final class Postings extends RequestRows {
         if (minimumCount > 0 && books.hasMinimums(getBook(posting))) {
             books.markRematchable(getBook(posting));
         }
+    }
+
+    private long getAddress(int posting) {
+        return table.getAddress(posting, GEOMETRY);
+    }
+
+    private long getWritableAddress(int posting) {
+        return table.getWritableAddress(posting, GEOMETRY);
     }
 }

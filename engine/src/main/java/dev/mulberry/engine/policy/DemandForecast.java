@@ -56,7 +56,7 @@ final class DemandForecast {
     void recordOrder(int book, int site, long quantity) {
         float gapNanos = getNanosSinceLastOrder(book);
         float decay = Math.max(1 - 1f / WINDOW_ORDER_COUNT, 1 - gapNanos / WINDOW_NANOS);
-        long address = books.getWritableAddress(book);
+        long address = getWritableAddress(book);
         Cells.set(address, LAST_ORDER_NANOS, clock.getShardTimeNanos());
         updateAverage(address, ELAPSED_NANOS, decay, gapNanos);
         updateAverage(address, QUANTITY, decay, (float) quantity);
@@ -79,13 +79,13 @@ final class DemandForecast {
 
     void recordFill(int book, int peer, long quantity) {
         if (peer != localSite && controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
-            updateAverage(books.getWritableAddress(book), getFillColumn(peer), 1, (float) quantity);
+            updateAverage(getWritableAddress(book), getFillColumn(peer), 1, (float) quantity);
         }
     }
 
     /** The averages outlast a burst by many seconds, so they predict the next round trip only while this holds. */
     boolean isBusy(int book) {
-        return books.getInt(book, ORDERS_UNTIL_BUSY) == 0;
+        return Cells.getInt(getAddress(book), ORDERS_UNTIL_BUSY) == 0;
     }
 
     double getOrderCount(int book, int site) {
@@ -94,7 +94,7 @@ final class DemandForecast {
 
     /** Returns the mean quantity of the book's orders, or 0 if it has had none. */
     double getMeanOrderQuantity(int book) {
-        long address = books.getAddress(book);
+        long address = getAddress(book);
         return getAverage(address, QUANTITY) / Math.max(1, sumOrderCounts(address));
     }
 
@@ -120,7 +120,7 @@ final class DemandForecast {
     }
 
     double getOrderCount(int book) {
-        return sumOrderCounts(books.getAddress(book));
+        return sumOrderCounts(getAddress(book));
     }
 
     private static double sumOrderCounts(long address) {
@@ -130,11 +130,11 @@ final class DemandForecast {
     }
 
     private float getNanosSinceLastOrder(int book) {
-        return (float) (clock.getShardTimeNanos() - books.get(book, LAST_ORDER_NANOS));
+        return (float) (clock.getShardTimeNanos() - Cells.get(getAddress(book), LAST_ORDER_NANOS));
     }
 
     private float getValue(int book, int column) {
-        return Float.intBitsToFloat(books.getInt(book, column));
+        return Float.intBitsToFloat(Cells.getInt(getAddress(book), column));
     }
 
     private static float getAverage(long address, int column) {
@@ -143,5 +143,13 @@ final class DemandForecast {
 
     private static void updateAverage(long address, int column, float decay, float addend) {
         Cells.setInt(address, column, Float.floatToRawIntBits(getAverage(address, column) * decay + addend));
+    }
+
+    private long getAddress(int book) {
+        return books.getAddress(book, Books.GEOMETRY);
+    }
+
+    private long getWritableAddress(int book) {
+        return books.getWritableAddress(book, Books.GEOMETRY);
     }
 }

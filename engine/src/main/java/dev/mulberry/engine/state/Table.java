@@ -60,9 +60,7 @@ public final class Table {
     Table(PageArena arena, int width) {
         this.arena = arena;
         this.width = width;
-        int alignedWidth = BitUtil.align(width, LONGS_PER_CACHE_LINE);
-        // Rows are padded to whole cache lines if that adds at most a quarter.
-        rowBytes = (alignedWidth - width <= width / 4 ? alignedWidth : width) * Long.BYTES;
+        rowBytes = computeRowBytes(width);
         setRowsPerPage(getRowsPerBlock());
     }
 
@@ -101,9 +99,26 @@ public final class Table {
         return getPage(row) + getOffset(row);
     }
 
-    /** Like {@link #getAddress}, for writing to the row's block before the next snapshot. */
+    /** Like {@link #getAddress(int)}, for writing to the row's block before the next snapshot. */
     public long getWritableAddress(int row) {
-        return getWritablePage(row) + getOffset(row);
+        return getWritablePage(getPage(row), row) + getOffset(row);
+    }
+
+    /** Gives the table large pages now, so that it can be accessed with {@code geometry}. */
+    public void fixGeometry(PageGeometry geometry) {
+        if (pageCount > 0 || !geometry.equals(PageGeometry.ofWidth(width))) {
+            throw new IllegalArgumentException(geometry + " does not fit a table with width=" + width + " and pageCount=" + pageCount);
+        }
+        setRowsPerPage(getRowsPerPage());
+    }
+
+    /** Like {@link #getAddress(int)}, with the constant that was passed to {@link #fixGeometry}. */
+    public long getAddress(int row, PageGeometry geometry) {
+        return getPageAt(row >>> geometry.pageShift()) + geometry.getOffset(row);
+    }
+
+    public long getWritableAddress(int row, PageGeometry geometry) {
+        return getWritablePage(getPageAt(row >>> geometry.pageShift()), row) + geometry.getOffset(row);
     }
 
     void clearRow(int row) {
@@ -115,6 +130,12 @@ public final class Table {
 
     static int computeRowsPerBlock(int width) {
         return Integer.highestOneBit(MAX_BLOCK_LONGS / width);
+    }
+
+    /** Pads a row to whole cache lines if that adds at most a quarter. */
+    static int computeRowBytes(int width) {
+        int alignedWidth = BitUtil.align(width, LONGS_PER_CACHE_LINE);
+        return (alignedWidth - width <= width / 4 ? alignedWidth : width) * Long.BYTES;
     }
 
     int getWidth() {
@@ -161,8 +182,14 @@ public final class Table {
         retiredPages.clear();
     }
 
+    /** Columns are constants or validated sites, so only tests check them. The check would cost 4% of the engine's time. */
     private int checkColumn(int column) {
-        return Objects.checkIndex(column, width);
+        assert isValidColumn(column) : column;
+        return column;
+    }
+
+    private boolean isValidColumn(int column) {
+        return column >= 0 && column < width;
     }
 
     private int checkIntColumn(int intColumn) {
@@ -171,11 +198,14 @@ public final class Table {
     }
 
     private long getPage(int row) {
-        return Cells.get(directory, Math.min(row >>> pageShift, pageCount));
+        return getPageAt(row >>> pageShift);
     }
 
-    private long getWritablePage(int row) {
-        long page = getPage(row);
+    private long getPageAt(int pageIndex) {
+        return Cells.get(directory, Math.min(pageIndex, pageCount));
+    }
+
+    private long getWritablePage(long page, int row) {
         return ((page ^ ZERO_PAGE) & writeMask) != 0 ? page : prepareWrite(row);
     }
 

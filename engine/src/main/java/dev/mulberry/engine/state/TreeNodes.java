@@ -31,6 +31,7 @@ final class TreeNodes {
     private static final int NEXT_FREE_NODE = 5;
 
     private static final int WIDTH = WEIGHTS + SumTrees.WEIGHT_COUNT;
+    private static final PageGeometry GEOMETRY = PageGeometry.ofWidth(WIDTH);
     private static final int ROW_BYTES = WIDTH * Long.BYTES;
     private static final int ROWS_PER_PAGE = Table.MAX_PAGE_LONGS / WIDTH;
     private static final int SLOT_MASK = MAX_ENTRY_COUNT;
@@ -47,6 +48,7 @@ final class TreeNodes {
 
     TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
         table = store.createTable(name, WIDTH);
+        table.fixGeometry(GEOMETRY);
         this.indexedRows = indexedRows;
         this.entryColumn = entryColumn;
         store.addScalar(name + ".allocatedNodeCount", () -> allocatedNodeCount, value -> allocatedNodeCount = (int) value);
@@ -74,11 +76,11 @@ final class TreeNodes {
 
     /** Returns the node's slots in key order from the lowest bits. A shift by {@link #SLOT_BITS} drops the first. */
     long getOrder(int node) {
-        return table.get(node, ORDER);
+        return Cells.get(getAddress(node), ORDER);
     }
 
     int getEntryCount(int node) {
-        return Integer.bitCount(table.getInt(node, USED_SLOTS));
+        return Integer.bitCount(Cells.getInt(getAddress(node), USED_SLOTS));
     }
 
     int getEntryAt(int node, int index) {
@@ -92,16 +94,16 @@ final class TreeNodes {
 
     /** Returns 0 for a leaf. */
     int getHeight(int node) {
-        return table.getInt(node, HEIGHT);
+        return Cells.getInt(getAddress(node), HEIGHT);
     }
 
     void setHeight(int node, int height) {
-        table.setInt(node, HEIGHT, height);
+        Cells.setInt(getWritableAddress(node), HEIGHT, height);
     }
 
     /** Returns the entry whose child is {@code node}, or {@link Table#NO_ROW} for a root. */
     int getParentEntry(int node) {
-        return table.getInt(node, PARENT_ENTRY);
+        return Cells.getInt(getAddress(node), PARENT_ENTRY);
     }
 
     int getLeafEntry(int indexedRow) {
@@ -109,28 +111,28 @@ final class TreeNodes {
     }
 
     int getChild(int entry) {
-        return table.getInt(entry, CHILD);
+        return Cells.getInt(getAddress(entry), CHILD);
     }
 
     void setChild(int entry, int child) {
-        table.setInt(entry, CHILD, child);
+        Cells.setInt(getWritableAddress(entry), CHILD, child);
         if (getHeight(getNode(entry)) == 0) {
             indexedRows.set(child, entryColumn, entry);
         } else {
-            table.setInt(child, PARENT_ENTRY, entry);
+            Cells.setInt(getWritableAddress(child), PARENT_ENTRY, entry);
         }
     }
 
     long getMajorKey(int entry) {
-        return table.get(entry, MAJOR_KEY);
+        return Cells.get(getAddress(entry), MAJOR_KEY);
     }
 
     long getMinorKey(int entry) {
-        return table.get(entry, MINOR_KEY);
+        return Cells.get(getAddress(entry), MINOR_KEY);
     }
 
     void setKeys(int entry, long majorKey, long minorKey) {
-        long address = table.getWritableAddress(entry);
+        long address = getWritableAddress(entry);
         Cells.set(address, MAJOR_KEY, majorKey);
         Cells.set(address, MINOR_KEY, minorKey);
     }
@@ -141,20 +143,20 @@ final class TreeNodes {
     }
 
     int getThreshold(int entry) {
-        return table.getInt(entry, THRESHOLD);
+        return Cells.getInt(getAddress(entry), THRESHOLD);
     }
 
     void setThreshold(int entry, int threshold) {
         thresholdsUsed = threshold > 0 ? 1 : thresholdsUsed;
-        table.setInt(entry, THRESHOLD, threshold);
+        Cells.setInt(getWritableAddress(entry), THRESHOLD, threshold);
     }
 
     long getWeight(int entryOrRoot, int weight) {
-        return table.get(entryOrRoot, WEIGHTS + weight);
+        return Cells.get(getAddress(entryOrRoot), WEIGHTS + weight);
     }
 
     void readWeights(int entry, long[] weights) {
-        long address = table.getAddress(entry);
+        long address = getAddress(entry);
         weights[0] = Cells.get(address, WEIGHTS);
         weights[1] = Cells.get(address, WEIGHTS + 1);
         weights[2] = Cells.get(address, WEIGHTS + 2);
@@ -163,7 +165,7 @@ final class TreeNodes {
     }
 
     void addWeights(int entryOrRoot, long[] weights, int sign) {
-        addWeightsAt(table.getWritableAddress(entryOrRoot), weights, sign);
+        addWeightsAt(getWritableAddress(entryOrRoot), weights, sign);
     }
 
     /** Unrolled, because the compiler's set-up for a vectorized loop costs more than these five additions. */
@@ -177,7 +179,7 @@ final class TreeNodes {
 
     /** Returns how many entries of {@code order} have keys up to the given ones. No load waits for a comparison. */
     int countThrough(int node, long order, long majorKey, long minorKey) {
-        long header = table.getAddress(node);
+        long header = getAddress(node);
         int count = 0;
         for (long rest = order; rest != 0; rest >>>= SLOT_BITS) {
             long address = getSlotAddress(header, rest);
@@ -192,7 +194,7 @@ final class TreeNodes {
         long sum = 0;
         int node = root;
         while (true) {
-            long header = table.getAddress(node);
+            long header = getAddress(node);
             long order = Cells.get(header, ORDER);
             boolean isLeaf = Cells.getInt(header, HEIGHT) == 0;
             long lastAddress = getSlotAddress(header, order);
@@ -218,7 +220,7 @@ final class TreeNodes {
         long remaining = sum;
         int node = root;
         while (true) {
-            long header = table.getAddress(node);
+            long header = getAddress(node);
             long order = Cells.get(header, ORDER);
             long address = getSlotAddress(header, order);
             while (Cells.get(address, WEIGHTS + weight) <= remaining) {
@@ -237,7 +239,7 @@ final class TreeNodes {
     void addAlongPath(int leafEntry, long[] weights, int sign) {
         int entry = leafEntry;
         while (true) {
-            long header = table.getWritableAddress(getNode(entry));
+            long header = getWritableAddress(getNode(entry));
             addWeightsAt(getSlotAddress(header, entry), weights, sign);
             if (isRoot(entry)) {
                 addWeightsAt(header, weights, sign);
@@ -251,7 +253,7 @@ final class TreeNodes {
     void subtractAlongPath(int leafEntry, int firstWeight, long firstAmount, int secondWeight, long secondAmount) {
         int entry = leafEntry;
         while (true) {
-            long header = table.getWritableAddress(getNode(entry));
+            long header = getWritableAddress(getNode(entry));
             long address = getSlotAddress(header, entry);
             Cells.add(address, WEIGHTS + firstWeight, -firstAmount);
             Cells.add(address, WEIGHTS + secondWeight, -secondAmount);
@@ -266,7 +268,7 @@ final class TreeNodes {
 
     /** Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense. */
     int addEntry(int node, int index) {
-        long header = table.getWritableAddress(node);
+        long header = getWritableAddress(node);
         int slot = Integer.numberOfTrailingZeros(~(Cells.getInt(header, USED_SLOTS) | 1));
         Cells.addInt(header, USED_SLOTS, 1 << slot);
         Cells.set(header, ORDER, insertIntoOrder(Cells.get(header, ORDER), node + slot, index));
@@ -274,7 +276,7 @@ final class TreeNodes {
     }
 
     void removeEntry(int entry) {
-        long header = table.getWritableAddress(getNode(entry));
+        long header = getWritableAddress(getNode(entry));
         Cells.set(header, ORDER, removeFromOrder(Cells.get(header, ORDER), entry));
         Cells.addInt(header, USED_SLOTS, -(1 << (entry & SLOT_MASK)));
         table.clearRow(entry);
@@ -284,24 +286,24 @@ final class TreeNodes {
     void reorderEntry(int entry, long majorKey, long minorKey) {
         int node = getNode(entry);
         long order = removeFromOrder(getOrder(node), entry);
-        table.set(node, ORDER, insertIntoOrder(order, entry, countThrough(node, order, majorKey, minorKey)));
+        Cells.set(getWritableAddress(node), ORDER, insertIntoOrder(order, entry, countThrough(node, order, majorKey, minorKey)));
         setKeys(entry, majorKey, minorKey);
     }
 
     /** Moves an entry to the end of another node. */
     void moveEntry(int entry, int targetNode) {
         int target = addEntry(targetNode, getEntryCount(targetNode));
-        Cells.copyBytes(table.getAddress(entry), table.getWritableAddress(target), ROW_BYTES);
+        Cells.copyBytes(getAddress(entry), getWritableAddress(target), ROW_BYTES);
         setChild(target, getChild(target));
         removeEntry(entry);
     }
 
     void prefetchNode(int node, CacheLineLoader loader) {
-        loader.addLines(table.getAddress(node), FIRST_PREFETCH_LINE_COUNT);
+        loader.addLines(getAddress(node), FIRST_PREFETCH_LINE_COUNT);
     }
 
     void prefetchLaterEntries(int node, CacheLineLoader loader) {
-        long header = table.getAddress(node);
+        long header = getAddress(node);
         for (int slots = Cells.getInt(header, USED_SLOTS) & (-1 << FIRST_PREFETCH_LINE_COUNT);
                 slots != 0;
                 slots &= slots - 1) {
@@ -311,14 +313,14 @@ final class TreeNodes {
 
     /** Adds {@code lineCount} lines of each row of a leaf. */
     void prefetchRows(int node, int lineCount, CacheLineLoader loader) {
-        long header = table.getAddress(node);
+        long header = getAddress(node);
         for (long order = getHeight(node) == 0 ? Cells.get(header, ORDER) : 0; order != 0; order >>>= SLOT_BITS) {
             loader.addLines(indexedRows.getAddress(Cells.getInt(getSlotAddress(header, order), CHILD)), lineCount);
         }
     }
 
     void prefetchEntry(int entry, CacheLineLoader loader) {
-        long header = table.getAddress(getNode(entry));
+        long header = getAddress(getNode(entry));
         loader.addLine(header);
         loader.addLine(getSlotAddress(header, entry));
     }
@@ -329,7 +331,7 @@ final class TreeNodes {
             node = getRoot(allocatedNodeCount) + ROWS_PER_PAGE;
             allocatedNodeCount++;
         } else {
-            firstFreeNode = table.getInt(node, NEXT_FREE_NODE);
+            firstFreeNode = Cells.getInt(getAddress(node), NEXT_FREE_NODE);
         }
         setHeight(node, height);
         return node;
@@ -337,7 +339,7 @@ final class TreeNodes {
 
     /** Frees an empty node. */
     void freeNode(int node) {
-        table.setInt(node, NEXT_FREE_NODE, firstFreeNode);
+        Cells.setInt(getWritableAddress(node), NEXT_FREE_NODE, firstFreeNode);
         firstFreeNode = node;
     }
 
@@ -363,5 +365,13 @@ final class TreeNodes {
     /** Returns the address of the slot in the lowest bits of {@code entryOrOrder}. */
     private static long getSlotAddress(long header, long entryOrOrder) {
         return header + (entryOrOrder & SLOT_MASK) * ROW_BYTES;
+    }
+
+    private long getAddress(int row) {
+        return table.getAddress(row, GEOMETRY);
+    }
+
+    private long getWritableAddress(int row) {
+        return table.getWritableAddress(row, GEOMETRY);
     }
 }

@@ -51,8 +51,8 @@ class TableTest {
         assertThat(table.get(Integer.MAX_VALUE, 1)).isZero();
         assertThat(table.get(-1, 1)).isZero();
         assertThatThrownBy(() -> table.set(-1, 0, 1)).hasMessageContaining("row=-1");
-        assertThatThrownBy(() -> table.set(1, 2, 1)).isInstanceOf(IndexOutOfBoundsException.class);
-        assertThatThrownBy(() -> table.getInt(1, -1)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> table.set(1, 2, 1)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> table.getInt(1, -1)).isInstanceOf(AssertionError.class);
     }
 
     @Test
