@@ -1,7 +1,6 @@
 package dev.mulberry.server;
 
 import dev.mulberry.clock.TimeSource;
-import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
@@ -66,12 +65,14 @@ public final class ServerProcess {
     private final ClusterConfiguration cluster;
     private final NodeConfiguration configuration;
     private final ClusterFileWatcher watcher;
+    private final EngineMemoryReserver engineMemory;
     private boolean bootstrapped;
     private volatile Readiness readiness = Readiness.notReady("reading the data directory");
 
     public ServerProcess(Path clusterFile, String nodeName) {
         cluster = ClusterConfiguration.read(clusterFile);
         configuration = cluster.getNode(nodeName);
+        engineMemory = new EngineMemoryReserver(configuration.resources());
         watcher = new ClusterFileWatcher(cluster, configuration.nodeId());
     }
 
@@ -116,7 +117,7 @@ public final class ServerProcess {
         }
         try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
             NativeLibraries.loadLibraries(configuration.dataDirectory());
-            reserveEngineMemory();
+            engineMemory.reserveInitialMemory();
             runServer(timeSource);
         }
     }
@@ -140,6 +141,7 @@ public final class ServerProcess {
             while (true) {
                 loadLogger.logChanges(timeSource.getMonotonicNanos());
                 checkNode(server.getNode(), warmUp.isAlive());
+                engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);
             }
         }
@@ -184,17 +186,6 @@ public final class ServerProcess {
                 readiness = current;
                 Thread.sleep(CHECK_INTERVAL);
             }
-        }
-    }
-
-    /** Precedes the first engine, so that no table is on small pages or causes a page fault on a loop. */
-    private void reserveEngineMemory() {
-        long byteCount = (long) configuration.resources().getEngineMebibytes() << 20;
-        if (byteCount > 0) {
-            long address = NativeHeap.reserveBytes(byteCount);
-            LOGGER.info(
-                    "{} MiB of engine memory are on huge pages",
-                    HugePages.collapseRange(address, address + byteCount) >> 20);
         }
     }
 

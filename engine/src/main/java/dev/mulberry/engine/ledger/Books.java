@@ -1,11 +1,11 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.PageGeometry;
-import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.state.CacheLineLoader;
+import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.PageGeometry;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;

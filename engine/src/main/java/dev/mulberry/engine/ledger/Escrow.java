@@ -1,6 +1,5 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.CacheLineLoader;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -8,6 +7,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
@@ -111,7 +111,10 @@ public final class Escrow {
     /** Returns the sum of all shares and reserves. */
     public long getRemaining(int posting) {
         long balances = getAddress(posting) + BALANCES_OFFSET;
-        return Cells.get(balances, ISSUED) - Cells.get(balances, RETIRED) - Cells.get(balances, FILLED) - Cells.get(balances, IN_DOUBT);
+        return Cells.get(balances, ISSUED)
+                - Cells.get(balances, RETIRED)
+                - Cells.get(balances, FILLED)
+                - Cells.get(balances, IN_DOUBT);
     }
 
     /** Returns the part of this site's share that it may fill, transfer or park. */

@@ -11,7 +11,6 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.RunningHash;
@@ -49,7 +48,11 @@ public final class EventLog {
         this.listener = listener;
         budget = state.budget();
         localSite = state.getLocalSite();
-        state.store().addScalar("eventLog.acknowledgementUrgency", () -> acknowledgementUrgency, value -> acknowledgementUrgency = value);
+        state.store()
+                .addScalar(
+                        "eventLog.acknowledgementUrgency",
+                        () -> acknowledgementUrgency,
+                        value -> acknowledgementUrgency = value);
     }
 
     public void beginEntry(long wallNanos, long shardTimeNanos, boolean entryOriginVerified) {

@@ -10,7 +10,6 @@ import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Protocol;
@@ -91,7 +90,10 @@ public final class PendingRequests extends RequestRows {
         this.budget = budget;
         this.localSite = localSite;
         overflow = new PendingOverflow(store);
-        store.addScalar("pendingRequests.unfinishedAcknowledgements", () -> unfinishedAcknowledgements, value -> unfinishedAcknowledgements = (int) value);
+        store.addScalar(
+                "pendingRequests.unfinishedAcknowledgements",
+                () -> unfinishedAcknowledgements,
+                value -> unfinishedAcknowledgements = (int) value);
         reviewQueue = new RowQueue(store, "pendingRequests.reviewQueue", 1);
         Arrays.setAll(waitQueues, index -> new RowQueue(store, "pendingRequests.waitQueues" + index, WAIT_WIDTH));
     }

@@ -1,18 +1,17 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.PageGeometry;
-import dev.mulberry.engine.state.Cells;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.state.CacheLineLoader;
+import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.CircularLists;
+import dev.mulberry.engine.state.PageGeometry;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.SumTreeWriter;
 import dev.mulberry.engine.state.SumTrees;

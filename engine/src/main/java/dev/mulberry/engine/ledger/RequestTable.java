@@ -8,7 +8,6 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RecentTable;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
@@ -100,7 +99,8 @@ public final class RequestTable {
             EngineSettings settings) {
         entries = new RecentTable(store, "requestTable.entries", settings.maxRetainedRequests(), ENTRIES_PER_BUCKET);
         accounts = store.createTable("requestTable.accounts", ACCOUNT_WIDTH);
-        store.addScalar("requestTable.highestMassCancelId", () -> highestMassCancelId, value -> highestMassCancelId = value);
+        store.addScalar(
+                "requestTable.highestMassCancelId", () -> highestMassCancelId, value -> highestMassCancelId = value);
         evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock);
         store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
         this.controls = controls;
@@ -123,10 +123,12 @@ public final class RequestTable {
 
     /** Returns the shard time from which {@link #evictExpired} frees the memory of a burst that no request has followed. */
     public long getIdleEvictionNanos() {
-        long dueNanos = ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT) + settings.requestRetentionNanos();
+        long dueNanos = ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT)
+                + settings.requestRetentionNanos();
         // No branch: the first surplus arises after the open, and would deoptimize the compiled callers.
         int surplusCount = entries.getCount() - settings.minRetainedRequests() - IDLE_SURPLUS_COUNT;
-        long neverMask = ((surplusCount - 1) | (controls.getRulesVersion() - IDLE_EVICTION_RULES_VERSION)) >> (Integer.SIZE - 1);
+        long neverMask =
+                ((surplusCount - 1) | (controls.getRulesVersion() - IDLE_EVICTION_RULES_VERSION)) >> (Integer.SIZE - 1);
         return (dueNanos & ~neverMask) | (Long.MAX_VALUE & neverMask);
     }
 

@@ -1,12 +1,12 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.CacheLineLoader;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.SmallTable;
@@ -172,8 +172,9 @@ public final class Reserves {
     private void decideMoves(int custodian, long lastIndex, boolean chosen) {
         RowQueue moves = undecidedMoves[custodian];
         if (moves.isEmpty() || moves.get(moves.getHead(), MOVE_INDEX) > lastIndex) {
- return; }
- prefetchPostings(moves, lastIndex);
+            return;
+        }
+        prefetchPostings(moves, lastIndex);
         for (int move = moves.getHead();
                 move != NO_ROW && moves.get(move, MOVE_INDEX) <= lastIndex;
                 move = moves.getHead()) {
@@ -190,7 +191,9 @@ public final class Reserves {
 
     private void prefetchPostings(RowQueue moves, long lastIndex) {
         int move = moves.getHead();
-        for (int count = Math.min(moves.getCount(), MAX_PREFETCHED_MOVES); count > 0 && moves.get(move, MOVE_INDEX) <= lastIndex; count--) {
+        for (int count = Math.min(moves.getCount(), MAX_PREFETCHED_MOVES);
+                count > 0 && moves.get(move, MOVE_INDEX) <= lastIndex;
+                count--) {
             escrow.prefetchPosting(moves.getInt(move, MOVE_POSTING), loader);
             move = moves.getNext(move);
         }

@@ -1,10 +1,10 @@
 package dev.mulberry.engine.ledger;
 
-import dev.mulberry.engine.state.StateStore;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
@@ -98,8 +98,8 @@ public final class RowPrefetcher {
 
     public void loadRows() {
         if (getLookupCount() >= MIN_LOOKUPS_FOR_POOLS) {
- store.prefetchPools();
- }
+            store.prefetchPools();
+        }
         requests.prefetchEvictions(requestCount, loader);
         requestCount = 0;
         loader.loadLines();
@@ -177,7 +177,11 @@ public final class RowPrefetcher {
             return;
         }
         int book = postings.getBook(posting);
-        if (access == ACCESS_WEIGHTS) { books.prefetchRecord(book, loader); } else { loader.addLine(books.getRecords().getAddress(book)); }
+        if (access == ACCESS_WEIGHTS) {
+            books.prefetchRecord(book, loader);
+        } else {
+            loader.addLine(books.getRecords().getAddress(book));
+        }
         trees.prefetchLeafEntry(posting, loader);
         if (access == ACCESS_RANK) {
             trees.prefetchRoot(book, loader);

@@ -1,7 +1,6 @@
 package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.site.Sites;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 

@@ -9,7 +9,6 @@ import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;

@@ -6,7 +6,6 @@ import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
 
@@ -49,13 +48,17 @@ final class BlockDetector {
         long localHolding = trees.getTotal(book, state.getLocalSite());
         long postingQuantity = state.books().getIssuedQuantity(book) / Math.max(1, postingCount);
         boolean hasHistory = hasHistory(book);
-        boolean hasLargeMean = isBlock(forecast.getMeanOrderQuantity(book), postingCount, localHolding, postingQuantity);
+        boolean hasLargeMean =
+                isBlock(forecast.getMeanOrderQuantity(book), postingCount, localHolding, postingQuantity);
         if ((hasHistory && !hasLargeMean) || postingCount == 0 || !isEnabled()) {
             return false;
         }
         int change = isBlock((double) quantity, postingCount, localHolding, postingQuantity) ? 1 : -1;
         if (hasLargeMean) {
-            bookRecords.set(book, Books.BLOCK_SCORE, Math.clamp(bookRecords.get(book, Books.BLOCK_SCORE) + change, 0, MAX_SCORE));
+            bookRecords.set(
+                    book,
+                    Books.BLOCK_SCORE,
+                    Math.clamp(bookRecords.get(book, Books.BLOCK_SCORE) + change, 0, MAX_SCORE));
         }
         if (hasHistory) {
             return false;
@@ -86,7 +89,8 @@ final class BlockDetector {
     }
 
     private static boolean isBlock(double quantity, long postingCount, long localHolding, long meanPostingQuantity) {
-        return quantity * MAX_SITE_COUNT > meanPostingQuantity && quantity * MAX_SITE_COUNT * postingCount > localHolding;
+        return quantity * MAX_SITE_COUNT > meanPostingQuantity
+                && quantity * MAX_SITE_COUNT * postingCount > localHolding;
     }
 
     private boolean hasHistory(int book) {

@@ -11,7 +11,6 @@ import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
 
@@ -70,7 +69,11 @@ final class QuotaGranter {
         this.quotaRequester = quotaRequester;
         this.mover = mover;
         claims = state.store().createTable("quotaGranter.claims", CLAIM_LAYOUT.getWidth());
-        state.store().addScalar("quotaGranter.lastClaimExpiryNanos", () -> lastClaimExpiryNanos, value -> lastClaimExpiryNanos = value);
+        state.store()
+                .addScalar(
+                        "quotaGranter.lastClaimExpiryNanos",
+                        () -> lastClaimExpiryNanos,
+                        value -> lastClaimExpiryNanos = value);
         localSite = state.getLocalSite();
     }
 

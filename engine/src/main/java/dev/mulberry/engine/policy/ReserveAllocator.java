@@ -1,6 +1,5 @@
 package dev.mulberry.engine.policy;
 
-import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Escrow;
@@ -8,9 +7,9 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.RowScan;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
 
@@ -80,7 +79,8 @@ final class ReserveAllocator {
         this.forecast = forecast;
         this.mover = mover;
         loader = state.store().getLoader();
-        state.store().addScalar("reserveAllocator.nextReviewNanos", () -> nextReviewNanos, value -> nextReviewNanos = value);
+        state.store()
+                .addScalar("reserveAllocator.nextReviewNanos", () -> nextReviewNanos, value -> nextReviewNanos = value);
         nextReviewNanos = Long.MAX_VALUE;
         localSite = state.getLocalSite();
         bookRecords = state.books().getRecords();
@@ -133,8 +133,8 @@ final class ReserveAllocator {
             return;
         }
         if (--prefetchedBookCount <= 0) {
- prefetchDueBooks();
- }
+            prefetchDueBooks();
+        }
         int book = (int) reviewQueue.removeHead();
         bookRecords.set(book, Books.PARKING_REVIEW_NANOS, 0);
         updateNextReview();
@@ -160,7 +160,8 @@ final class ReserveAllocator {
     private void prefetchDueBooks() {
         int row = reviewQueue.getHead();
         // The reviews of one interval are spread over its grid points.
-        prefetchedBookCount = Math.min(MAX_PREFETCHED_BOOKS, Math.ceilDiv(reviewQueue.getCount(), GRID_POINTS_PER_INTERVAL));
+        prefetchedBookCount =
+                Math.min(MAX_PREFETCHED_BOOKS, Math.ceilDiv(reviewQueue.getCount(), GRID_POINTS_PER_INTERVAL));
         for (int count = 0; count < prefetchedBookCount; count++, row = reviewQueue.getNext(row)) {
             state.books().prefetchRecord(reviewQueue.getInt(row, 0), loader);
             trees.prefetchRoot(reviewQueue.getInt(row, 0), loader);

@@ -31,11 +31,11 @@ final class DeferredCancels {
     DeferredCancels(StateStore store) {
         queue = new RowQueue(store, "deferredCancels.queue", AGE_MILLIS + 1);
         meter = store.getRowMeter();
-        meter.addPool(queue.getPool(), row -> queue.getInt(row, ACCOUNT_ID));
+        meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
     }
 
     RowPool getRows() {
-        return queue.getPool();
+        return queue;
     }
 
     int getCount() {

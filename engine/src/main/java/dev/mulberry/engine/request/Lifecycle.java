@@ -15,7 +15,6 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
-import dev.mulberry.engine.state.Scalar;
 
 /**
  * Schedules the work that follows a request's first answer, in bounded steps: reviews of postings and pending requests,
@@ -68,7 +67,11 @@ public final class Lifecycle {
         pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
         bookScan =
                 new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
-        state.store().addScalar("lifecycle.scannedTransitionCount", () -> scannedTransitionCount, value -> scannedTransitionCount = value);
+        state.store()
+                .addScalar(
+                        "lifecycle.scannedTransitionCount",
+                        () -> scannedTransitionCount,
+                        value -> scannedTransitionCount = value);
     }
 
     /** Returns whether the request is an order that waits here, or a posting that no cancel has stopped here. */

@@ -9,7 +9,6 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.state.Scalar;
 
 /**
  * Logs what this site owes for a posting without a request: suspension, the report of in-doubt quota, the release of a
@@ -36,8 +35,13 @@ final class PostingMaintenance {
         this.log = log;
         this.mover = mover;
         localSite = state.getLocalSite();
-        state.store().addScalar("postingMaintenance.nextSuspensionNanos", () -> nextSuspensionNanos, value -> nextSuspensionNanos = value);
-        state.store().addScalar("postingMaintenance.awaitsReserve", () -> awaitsReserve, value -> awaitsReserve = value);
+        state.store()
+                .addScalar(
+                        "postingMaintenance.nextSuspensionNanos",
+                        () -> nextSuspensionNanos,
+                        value -> nextSuspensionNanos = value);
+        state.store()
+                .addScalar("postingMaintenance.awaitsReserve", () -> awaitsReserve, value -> awaitsReserve = value);
     }
 
     /** Returns the shard time from which all postings need another review. */

@@ -10,7 +10,6 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
-import dev.mulberry.engine.state.Scalar;
 
 /**
  * Logs the closes that the operator has ordered, once at each site. A close expires the site's waiting orders. One that cancels
@@ -37,14 +36,22 @@ final class VenueCloses {
         scopes = state.withdrawals().getScopes();
         this.log = log;
         this.sweep = sweep;
-        state.store().addScalar("venueCloses.loggedCloseCount", () -> loggedCloseCount, value -> loggedCloseCount = value);
-        state.store().addScalar("venueCloses.loggedPostingCloseCount", () -> loggedPostingCloseCount, value -> loggedPostingCloseCount = value);
-        state.store().addScalar("venueCloses.knownPostingCloseCount", () -> knownPostingCloseCount, value -> knownPostingCloseCount = value);
+        state.store()
+                .addScalar("venueCloses.loggedCloseCount", () -> loggedCloseCount, value -> loggedCloseCount = value);
+        state.store()
+                .addScalar(
+                        "venueCloses.loggedPostingCloseCount",
+                        () -> loggedPostingCloseCount,
+                        value -> loggedPostingCloseCount = value);
+        state.store()
+                .addScalar(
+                        "venueCloses.knownPostingCloseCount",
+                        () -> knownPostingCloseCount,
+                        value -> knownPostingCloseCount = value);
     }
 
     boolean hasDueEvent() {
-        return controls.getCloseCount() > loggedCloseCount
-                || controls.getPostingCloseCount() > loggedPostingCloseCount;
+        return controls.getCloseCount() > loggedCloseCount || controls.getPostingCloseCount() > loggedPostingCloseCount;
     }
 
     /** Must precede any fill once the shard can append events. */

@@ -3,7 +3,6 @@ package dev.mulberry.engine.site;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.state.IntMap;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
@@ -35,7 +34,8 @@ public final class Controls {
         policyValues = store.createSmallTable("controls.policyValues", PARK_IDLE_MILLIS + 1, 1);
         store.addScalar("controls.rulesVersion", () -> rulesVersion, value -> rulesVersion = (int) value);
         store.addScalar("controls.closeCount", () -> closeCount, value -> closeCount = (int) value);
-        store.addScalar("controls.postingCloseCount", () -> postingCloseCount, value -> postingCloseCount = (int) value);
+        store.addScalar(
+                "controls.postingCloseCount", () -> postingCloseCount, value -> postingCloseCount = (int) value);
         setPolicySettings(PolicySettings.DEFAULT);
     }
 

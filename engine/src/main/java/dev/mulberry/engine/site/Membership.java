@@ -3,7 +3,6 @@ package dev.mulberry.engine.site;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -133,7 +132,7 @@ public final class Membership {
         raiseValue(site, ADMITTED_INCARNATION, incarnation);
         if (site == localSite && logs.getLastIndex(localSite) == 0 && incarnation > localIncarnation) {
             localIncarnation = incarnation;
- updateStatus();
+            updateStatus();
         }
     }
 
@@ -206,8 +205,10 @@ public final class Membership {
         activeSites = Sites.EMPTY_SET;
         closedSites = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            activeSites |= site < siteCount && !isRetired(site, getIncarnation(site)) ? Sites.toSet(site) : Sites.EMPTY_SET;
-            closedSites |= sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
+            activeSites |=
+                    site < siteCount && !isRetired(site, getIncarnation(site)) ? Sites.toSet(site) : Sites.EMPTY_SET;
+            closedSites |=
+                    sites.getInt(site, RETIRE_VOTERS) == Sites.getPeerSet(site) ? Sites.toSet(site) : Sites.EMPTY_SET;
         }
         joining = getIncarnation(localSite) < localIncarnation;
         localSiteRetired = isRetired(localSite, localIncarnation);

@@ -1,7 +1,6 @@
 package dev.mulberry.engine.site;
 
 import dev.mulberry.clock.HybridTimestamp;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 
 /** The shard's two replicated clocks: shard time for timeouts, and the hybrid clock for event order. */

@@ -18,7 +18,7 @@ public final class IntMap extends KeyedRows {
     }
 
     public int get(int key) {
-        int row = getCount() == 0 ? NO_ROW : findRow(key, 0);
+        int row = isEmpty() ? NO_ROW : findRow(key, 0);
         return row == NO_ROW ? 0 : table.getInt(row, VALUE);
     }
 

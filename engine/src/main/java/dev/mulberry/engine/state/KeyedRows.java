@@ -16,6 +16,7 @@ public class KeyedRows extends RowPool {
     private final Table buckets;
     private int splitCount;
 
+    @SuppressWarnings("this-escape") // The store only keeps the references.
     public KeyedRows(StateStore store, String name, RowLayout layout) {
         super(store, name, layout.getWidth());
         buckets = store.createTable(name + ".buckets", 1);
@@ -45,7 +46,9 @@ public class KeyedRows extends RowPool {
 
     /** Returns a row with the key, or {@link Table#NO_ROW}. */
     public final int findRow(long firstKey, long secondKey) {
-        return getCount() == 0 ? NO_ROW : searchChain(getChain(computeBucket(firstKey, secondKey)), firstKey, secondKey);
+        return getCount() == 0
+                ? NO_ROW
+                : searchChain(getChain(computeBucket(firstKey, secondKey)), firstKey, secondKey);
     }
 
     /** Returns the next row with the key of {@code row}, or {@link Table#NO_ROW}. */

@@ -22,6 +22,7 @@ public final class NativeHeap {
 
     private static long nextAddress;
     private static long slabEndAddress;
+    private static long unusedSlabBytes;
     private static long usedBytes;
 
     private NativeHeap() {}
@@ -31,8 +32,16 @@ public final class NativeHeap {
         MemorySegment slab = Arena.global().allocate(BitUtil.align(byteCount, HUGE_PAGE_BYTES), HUGE_PAGE_BYTES);
         synchronized (LOCK) {
             UNUSED_SLABS.add(slab);
+            unusedSlabBytes += slab.byteSize();
         }
         return slab.address();
+    }
+
+    /** Returns the bytes of the slabs that no allocation has taken yet. */
+    public static long getUnusedBytes() {
+        synchronized (LOCK) {
+            return unusedSlabBytes + (slabEndAddress - nextAddress);
+        }
     }
 
     public static long getUsedBytes() {
@@ -80,6 +89,7 @@ public final class NativeHeap {
             if (slab == null) {
                 return NULL_ADDRESS;
             }
+            unusedSlabBytes -= slab.byteSize();
             nextAddress = slab.address();
             slabEndAddress = nextAddress + slab.byteSize();
         }

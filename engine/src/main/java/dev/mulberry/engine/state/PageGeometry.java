@@ -6,7 +6,10 @@ package dev.mulberry.engine.state;
  */
 public record PageGeometry(int width, int pageShift, int rowBytes) {
     public static PageGeometry ofWidth(int width) {
-        return new PageGeometry(width, Integer.numberOfTrailingZeros(Table.computeRowsPerBlock(width) * Table.BLOCKS_PER_PAGE), Table.computeRowBytes(width));
+        return new PageGeometry(
+                width,
+                Integer.numberOfTrailingZeros(Table.computeRowsPerBlock(width) * Table.BLOCKS_PER_PAGE),
+                Table.computeRowBytes(width));
     }
 
     int getOffset(int row) {

@@ -9,6 +9,7 @@ public class RowPool {
     private int firstFreeRow;
     private int count;
 
+    @SuppressWarnings("this-escape") // The store only keeps the references.
     RowPool(StateStore store, String name, int width) {
         table = store.createTable(name, width);
         store.addPool(this);

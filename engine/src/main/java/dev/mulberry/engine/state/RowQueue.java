@@ -16,10 +16,6 @@ public final class RowQueue extends RowPool {
         store.addScalar(name + ".tail", () -> tail, value -> tail = (int) value);
     }
 
-    public RowPool getPool() {
-        return this;
-    }
-
     public boolean isEmpty() {
         return getHead() == NO_ROW;
     }

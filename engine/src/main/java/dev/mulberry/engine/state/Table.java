@@ -3,7 +3,6 @@ package dev.mulberry.engine.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
@@ -107,7 +106,8 @@ public final class Table {
     /** Gives the table large pages now, so that it can be accessed with {@code geometry}. */
     public void fixGeometry(PageGeometry geometry) {
         if (pageCount > 0 || !geometry.equals(PageGeometry.ofWidth(width))) {
-            throw new IllegalArgumentException(geometry + " does not fit a table with width=" + width + " and pageCount=" + pageCount);
+            throw new IllegalArgumentException(
+                    geometry + " does not fit a table with width=" + width + " and pageCount=" + pageCount);
         }
         setRowsPerPage(getRowsPerPage());
     }

@@ -51,7 +51,8 @@ final class TreeNodes {
         table.fixGeometry(GEOMETRY);
         this.indexedRows = indexedRows;
         this.entryColumn = entryColumn;
-        store.addScalar(name + ".allocatedNodeCount", () -> allocatedNodeCount, value -> allocatedNodeCount = (int) value);
+        store.addScalar(
+                name + ".allocatedNodeCount", () -> allocatedNodeCount, value -> allocatedNodeCount = (int) value);
         store.addScalar(name + ".thresholdsUsed", () -> thresholdsUsed, value -> thresholdsUsed = value);
         store.addScalar(name + ".firstFreeNode", () -> firstFreeNode, value -> firstFreeNode = (int) value);
     }
@@ -286,7 +287,10 @@ final class TreeNodes {
     void reorderEntry(int entry, long majorKey, long minorKey) {
         int node = getNode(entry);
         long order = removeFromOrder(getOrder(node), entry);
-        Cells.set(getWritableAddress(node), ORDER, insertIntoOrder(order, entry, countThrough(node, order, majorKey, minorKey)));
+        Cells.set(
+                getWritableAddress(node),
+                ORDER,
+                insertIntoOrder(order, entry, countThrough(node, order, majorKey, minorKey)));
         setKeys(entry, majorKey, minorKey);
     }
 
