@@ -25,10 +25,10 @@ import org.agrona.DirectBuffer;
  * and skips what is malformed.
  */
 final class EntryPrefetcher {
-    /** The misses of this many lookups overlap fully, and their rows fit the L1 cache. */
-    private static final int WINDOW_LOOKUP_COUNT = 32;
+    /** The misses of this many lookups overlap fully, and their rows stay in the L2 cache. */
+    private static final int WINDOW_LOOKUP_COUNT = 96;
 
-    private static final int WINDOW_BYTES = 4096;
+    private static final int WINDOW_BYTES = 8192;
     private static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final int SIDE_VALUE_SUM = Side.BUY.value() + Side.SELL.value();
 

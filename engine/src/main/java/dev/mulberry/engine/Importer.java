@@ -78,6 +78,7 @@ final class Importer {
         } else {
             result = verifyAndImport(origin, buffer, start, limit);
         }
+        lifecycle.onImportFinished();
         if (membership.isJoining()) {
             lifecycle.discardReviews();
         }

@@ -128,7 +128,7 @@ public final class RequestTable {
         // No branch: the first surplus arises after the open, and would deoptimize the compiled callers.
         int surplusCount = entries.getCount() - settings.minRetainedRequests() - IDLE_SURPLUS_COUNT;
         long neverMask =
-                ((surplusCount - 1) | (controls.getRulesVersion() - IDLE_EVICTION_RULES_VERSION)) >> (Integer.SIZE - 1);
+                ((surplusCount - 1L) | (controls.getRulesVersion() - IDLE_EVICTION_RULES_VERSION)) >> (Long.SIZE - 1);
         return (dueNanos & ~neverMask) | (Long.MAX_VALUE & neverMask);
     }
 

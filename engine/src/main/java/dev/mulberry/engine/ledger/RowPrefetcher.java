@@ -30,7 +30,7 @@ public final class RowPrefetcher {
     /** Also its best posting. */
     public static final int ACCESS_BEST_POSTING = 5;
 
-    private static final int CAPACITY = 48;
+    private static final int CAPACITY = 128;
     private static final int MAX_PASS_COUNT = 3;
 
     /** A smaller batch uses too few of the pools. */
@@ -123,9 +123,6 @@ public final class RowPrefetcher {
 
     /** A hot book repeats its keys, and its rows are cached. */
     private void addLookup(Lookups lookups, KeyedRows rows, long firstKey, long secondKey, int access) {
-        if (lookups.count == CAPACITY) {
-            loadRows();
-        }
         int index = lookups.count;
         if (index > 0 && lookups.firstKeys[index - 1] == firstKey && lookups.secondKeys[index - 1] == secondKey) {
             return;
@@ -134,7 +131,8 @@ public final class RowPrefetcher {
         lookups.secondKeys[index] = secondKey;
         lookups.accesses[index] = access;
         lookups.positions[index] = rows.prefetchBucket(firstKey, secondKey, loader);
-        lookups.count++;
+        // Beyond the capacity, a lookup is dropped. A branch for that rare case would deoptimize its callers.
+        lookups.count = Math.min(index + 1, CAPACITY - 1);
     }
 
     private void advancePostingLookups() {

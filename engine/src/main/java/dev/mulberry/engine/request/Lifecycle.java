@@ -123,6 +123,10 @@ public final class Lifecycle {
         }
     }
 
+    public void onImportFinished() {
+        remoteOrders.storePartialFill();
+    }
+
     /** Drops the queued reviews of a site that is joining. It owes nothing yet, and scans everything when it starts. */
     public void discardReviews() {
         while (postings.hasQueuedReview()) {

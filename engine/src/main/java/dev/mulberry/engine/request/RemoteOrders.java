@@ -23,6 +23,9 @@ import dev.mulberry.protocol.Reason;
 final class RemoteOrders extends RequestRows {
     private static final int FIRST_RULES_VERSION = 2;
 
+    /** Under earlier rules every partial fill allocates a row, which affects the length of a scan. */
+    private static final int DEFERRED_ROW_RULES_VERSION = 4;
+
     private static final RowLayout LAYOUT = createLayout();
     private static final int ORIGIN = LAYOUT.addInt();
     private static final int TRANSITION_COUNT = LAYOUT.addInt();
@@ -35,6 +38,31 @@ final class RemoteOrders extends RequestRows {
     private final EventLog log;
     private final RowScan scan;
 
+    /** Holds an order from its first, partial fill until another order's event or the end of the import, so it is not part of the state. */
+    private final PartialFill partialFill = new PartialFill();
+
+    private static final class PartialFill {
+        boolean present;
+        int origin;
+        int accountId;
+        long requestId;
+        int instrumentId;
+        int transitionCount;
+        int side;
+        long price;
+        long filled;
+        long remaining;
+
+        boolean isContinuedBy(int eventOrigin, Event event) {
+            return event.getType() == EventType.FILL
+                    && !event.hasFlag(Event.FLAG_FIRST)
+                    && eventOrigin == origin
+                    && event.getRequestId() == requestId
+                    && event.getAccountId() == accountId
+                    && event.getInstrumentId() == instrumentId;
+        }
+    }
+
     RemoteOrders(ShardState state, EventLog log) {
         super(state.store(), "remoteOrders", LAYOUT);
         this.state = state;
@@ -46,7 +74,35 @@ final class RemoteOrders extends RequestRows {
         return scan;
     }
 
+    /** The next fills usually complete a partly filled order, which then never needs a row. */
     void onImportedEvent(int origin, Event event) {
+        if (!partialFill.present || !partialFill.isContinuedBy(origin, event)) {
+            storePartialFill();
+            if (event.get(EventField.REMAINING_QUANTITY) == 0
+                    || event.getType() != EventType.FILL
+                    || !event.hasFlag(Event.FLAG_FIRST)
+                    || state.controls().getRulesVersion() < DEFERRED_ROW_RULES_VERSION) {
+                applyEvent(origin, event);
+                return;
+            }
+            readOrder(origin, event);
+        }
+        partialFill.filled = event.get(EventField.FILLED_QUANTITY);
+        partialFill.remaining = event.get(EventField.REMAINING_QUANTITY);
+        partialFill.present = partialFill.remaining != 0;
+    }
+
+    /** Must follow the last event of each import. */
+    void storePartialFill() {
+        if (partialFill.present) {
+            partialFill.present = false;
+            int row = insertOrder();
+            table.set(row, FILLED, partialFill.filled);
+            table.set(row, REMAINING, partialFill.remaining);
+        }
+    }
+
+    private void applyEvent(int origin, Event event) {
         switch (event.getType()) {
             case FILL, ORDER_QUEUED, ORDER_RESTING, ORDER_EXPIRED -> {
                 int row = event.hasFlag(Event.FLAG_FIRST) ? NO_ROW : findOrder(origin, event, event.getRequestId());
@@ -78,11 +134,26 @@ final class RemoteOrders extends RequestRows {
     }
 
     private int addOrder(int origin, Event event) {
-        int row = insertRequest(event.getAccountId(), event.getRequestId(), event.getInstrumentId());
-        table.setInt(row, ORIGIN, origin);
-        table.setInt(row, TRANSITION_COUNT, state.transitions().getCount());
-        table.setInt(row, SIDE, event.getInt(EventField.SIDE));
-        table.set(row, PRICE, event.get(EventField.PRICE));
+        readOrder(origin, event);
+        return insertOrder();
+    }
+
+    private void readOrder(int origin, Event event) {
+        partialFill.origin = origin;
+        partialFill.accountId = event.getAccountId();
+        partialFill.requestId = event.getRequestId();
+        partialFill.instrumentId = event.getInstrumentId();
+        partialFill.transitionCount = state.transitions().getCount();
+        partialFill.side = event.getInt(EventField.SIDE);
+        partialFill.price = event.get(EventField.PRICE);
+    }
+
+    private int insertOrder() {
+        int row = insertRequest(partialFill.accountId, partialFill.requestId, partialFill.instrumentId);
+        table.setInt(row, ORIGIN, partialFill.origin);
+        table.setInt(row, TRANSITION_COUNT, partialFill.transitionCount);
+        table.setInt(row, SIDE, partialFill.side);
+        table.set(row, PRICE, partialFill.price);
         return row;
     }
 

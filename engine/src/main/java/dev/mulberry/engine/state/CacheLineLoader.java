@@ -7,7 +7,7 @@ import org.agrona.BitUtil;
  * each costs about a tenth of a dependent one. It changes no state, and a stale address is harmless.
  */
 public final class CacheLineLoader {
-    private static final int CAPACITY = 512;
+    private static final int CAPACITY = 1024;
 
     private final long[] addresses = new long[CAPACITY];
     private int addressCount;

@@ -136,7 +136,8 @@ public class KeyedRows extends RowPool {
         int bucketCount = getBucketCount();
         int roundSize = Integer.highestOneBit(bucketCount);
         int bucket = (int) KeyHash.combine(firstKey, secondKey) & (2 * roundSize - 1);
-        return bucket < bucketCount ? bucket : bucket - roundSize;
+        // No branch, because the hash makes it unpredictable.
+        return bucket - (roundSize & ((bucketCount - 1 - bucket) >> (Integer.SIZE - 1)));
     }
 
     private int getBucketCount() {
