@@ -184,3 +184,57 @@ reviews, 2 s after the open, still raise it to about 500 for a quarter of a seco
 `AccountActivity` added 4.4 to 7.5% to the replay, for two random writes per fill. We had planned to move it to the history thread, which
 saves no CPU time and makes a replay scan the events that are not indexed yet. It now collects 2,048 events, reads its table once in order,
 and then updates it in the cache. That adds 0.5 to 3.7%, and was 2.7 to 5.5 points less in each of six rounds.
+
+## Native tables and prefetching
+
+The goal was 35%, and this time we built the changes that the earlier attempts had rejected. **The gain is 36%**: 32% on leaders and 40% on
+followers. The events are unchanged.
+
+The replay was 10 s of `open` at 150,000 orders/s on a shared AMD EPYC (Zen 5), under the nodes' JVM options, with requests retained for 3 s.
+Builds alternated in one JVM every 200 ms of the log. One process can compile a build 3% better or worse than another does, so the final figures,
+and the rows marked *, are means over five processes.
+
+| Process | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before, ns per request | 1,428 | 1,466 | 1,474 | 1,522 | 1,428 |
+| After | 940 | 960 | 920 | 963 | 898 |
+
+In C, a dependent read took 190 ns, and each further line in flight 10 to 20 ns. The first reads of buckets, postings and books were about a
+quarter of the profile. Each figure below is the change against the build that it was added to.
+
+| Change | Time | Kept |
+|---|---|---|
+| Aligned native pages and directories, and rows as addresses | -7 to -8% | Yes |
+| One record of two cache lines per book, with its forecast; one row per account | 0 to -5%, inferred from two processes | Yes |
+| Prefetching in passes over an entry, reading only the keys | -12% | Yes |
+| The same across a follower's consecutive entries | -5 to -8% | Yes |
+| Scalars as their owners' fields instead of objects | -5% | Yes |
+| Prefetching for parking reviews and reserve decisions; no search of an empty index | -2 to -3% | Yes |
+| Queues and maps as one object each; fewer row lookups in `Escrow` | +1 to -1% | Yes |
+| Membership and contacts as derived bit sets | -1 to -3% | Yes |
+| Prefetching each pool's next row before 8 lookups or more | -1 to -2% | Yes |
+| The same before 2 lookups | +1 to +3% | No |
+| The deadline is computed once per entry, and decides whether to look for work | 0 to -2% | Yes: a node asks several times per entry |
+| Columns are checked only with assertions* | -2.5% | Yes |
+| Constant page geometry for postings, books and trees* | -1% | Yes |
+| Windows of 96 lookups instead of 32, no branch in the bucket number, and no row for a remote order that its next fills complete* | -3% | Yes |
+| Varints without bounds checks*, or with their slots packed into a word* | -0.7%, -0.5% | No |
+| Prefetching the account list and pending requests of a new posting | 0% | No |
+| Row hints for a local event's items, and a short dispatch of imported fills* | 0% | No |
+| Scratch objects shared by all engines* | -1.6% | No: engines move between threads |
+| Row lookups as calls, for smaller code | +10 to +13% | No |
+
+Prefetching had gained 6% at most on heap pages. The likely difference is that a pass now only collects addresses, and one short loop loads them
+all. Those loads are 11% of what is left, decoding, encoding and hashing 12%, and the rest has no peak. Replaying each shard in runs of 200 ms was
+another 22% faster, which bounds what cold engine objects cost.
+
+Three things were not built:
+
+- **Slots in the book's record.** A tree's root already is 15 unsorted slots at a computed address, and it now loads together with the record.
+- **One flat reservation per table.** A node has thousands of tables, so they would be on small pages and fault on the loop.
+- **Fewer events.** An `IMPORTED` event must precede the next local event anyway, so by our estimate a delay would remove only a quarter of
+  them. Less parking costs reclaimable quota. The recorded log parks before the open, so it does not show the first reviews' spike.
+
+The price is manual memory. A replaced engine is freed at once, and any other by a `Cleaner`. An engine now takes so little heap that 300
+simulator seeds held 2.9 GB of native memory before the collector ran, so the simulator requests a collection above a limit. A node touches a fifth
+of `heap_mib` at its start, and its main thread keeps a margin beyond that.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one.
  */
 public final class EngineMemoryBudget {
-    /** A row takes up to 320 bytes. Three sites that are cut off from each other can each reach the limit. */
+    /** A row takes up to 336 bytes. Three sites that are cut off from each other can each reach the limit. */
     private static final int HEAP_BYTES_PER_ROW = 1600;
 
     /** A retained request takes 32 bytes. */
