@@ -199,6 +199,9 @@ and the rows marked *, are means over five processes.
 | Before, ns per request | 1,428 | 1,466 | 1,474 | 1,522 | 1,428 |
 | After | 940 | 960 | 920 | 963 | 898 |
 
+Other workloads gained less, with one figure per round: `scarce` at 150,000 orders/s 34 and 28%, and `quotes` at 20,000 15%.
+We did not profile them.
+
 In C, a dependent read took 190 ns, and each further line in flight 10 to 20 ns. The first reads of buckets, postings and books were about a
 quarter of the profile. Each figure below is the change against the build that it was added to.
 
