@@ -14,6 +14,11 @@ final class LoadEstimator {
     /** A sample above this many times the estimate is no noise. It counts at once, so a hot shard gets room early in an open. */
     private static final double SURGE_FACTOR = 4;
 
+    private static final double SURGE_SMOOTHING_SECONDS = 0.5;
+
+    /** A shard whose demand moves between the sites every few seconds keeps its room, instead of causing transfers each time. */
+    private static final double DECAY_SECONDS = 60;
+
     /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */
     private static final double LONG_TERM_SMOOTHING_SECONDS = 1800;
 
@@ -34,9 +39,10 @@ final class LoadEstimator {
             double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
             double sampleBytes = (double) (appliedBytes - previousAppliedBytes);
             boolean isSurge = sampleBytes > SURGE_FACTOR * (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
-            bytesPerSecond = isSurge
-                    ? sampleBytes / seconds
-                    : (bytesPerSecond * SMOOTHING_SECONDS + sampleBytes) / (SMOOTHING_SECONDS + seconds);
+            double smoothingSeconds = isSurge
+                    ? SURGE_SMOOTHING_SECONDS
+                    : sampleBytes > bytesPerSecond * seconds ? SMOOTHING_SECONDS : DECAY_SECONDS;
+            bytesPerSecond = (bytesPerSecond * smoothingSeconds + sampleBytes) / (smoothingSeconds + seconds);
             longTermBytesPerSecond +=
                     (bytesPerSecond - longTermBytesPerSecond) * seconds / (LONG_TERM_SMOOTHING_SECONDS + seconds);
         }

@@ -91,6 +91,13 @@ public final class LoopGroup {
                 threads.stream().flatMap(LoopThread::streamBusyNanos).toList());
     }
 
+    BusyShareMeter createGatewayMeter() {
+        return new BusyShareMeter(threads.stream()
+                .filter(thread -> Address.getRole(thread.getAddress()) == LoopRole.GATEWAY)
+                .flatMap(LoopThread::streamBusyNanos)
+                .toList());
+    }
+
     int getThreadIndex(int address) {
         return getFirstIndex(Address.getRole(address)) + loopCounts.getLoopNumber(address);
     }

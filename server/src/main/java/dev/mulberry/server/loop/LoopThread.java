@@ -55,6 +55,14 @@ public final class LoopThread implements LoopContext, Transport {
     /** A wake-up costs a virtual machine 30 µs, which a node that is busier than this cannot spare. */
     private static final double MIN_SPINNING_BUSY_SHARE = 0.65;
 
+    /**
+     * The busy shares of a gateway loop between which load pressure rises from 0 to 1. Its cost per request falls little with
+     * batching, and a virtual CPU can lose half its speed for a second, so it needs more idle time than a shard loop.
+     */
+    private static final double LOW_GATEWAY_BUSY_SHARE = 0.3;
+
+    private static final double HIGH_GATEWAY_BUSY_SHARE = 0.45;
+
     private static final long SEND_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final int address;
@@ -71,6 +79,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final LoopTimings timings = new LoopTimings();
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
+    private BusyShareMeter gatewayMeter = new BusyShareMeter(List.of());
     private final @Nullable SenderThread sender;
     private @Nullable Loop loop;
     private @Nullable RingLogWriter ringWriter;
@@ -184,6 +193,15 @@ public final class LoopThread implements LoopContext, Transport {
     }
 
     @Override
+    public double getLoadPressure() {
+        double gatewayShare = gatewayMeter.measureMaxBusyShare(timeSource.getMonotonicNanos());
+        return Math.clamp(
+                (gatewayShare - LOW_GATEWAY_BUSY_SHARE) / (HIGH_GATEWAY_BUSY_SHARE - LOW_GATEWAY_BUSY_SHARE),
+                LoopContext.super.getLoadPressure(),
+                1);
+    }
+
+    @Override
     public void wake() {
         wakeRequested = true;
         eventLoop.wakeup();
@@ -269,6 +287,7 @@ public final class LoopThread implements LoopContext, Transport {
     void startThread(Loop newLoop) {
         loop = newLoop;
         busyShareMeter = group.createBusyShareMeter();
+        gatewayMeter = group.createGatewayMeter();
         thread.start();
     }
 
@@ -337,7 +356,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     private void waitForInput(long waitNanos) {
         long startNanos = timeSource.getMonotonicNanos();
-        if (hasOwnCpu && busyShareMeter.measureMaxBusyShare(startNanos) > MIN_SPINNING_BUSY_SHARE) {
+        if (hasOwnCpu && (getNodeBusyShare() > MIN_SPINNING_BUSY_SHARE || getLoadPressure() > 0)) {
             do {
                 eventLoop.runNow();
                 for (int i = 0; i < PAUSES_PER_SPIN && waitNanos != NO_WAIT && !hasInput(); i++) {

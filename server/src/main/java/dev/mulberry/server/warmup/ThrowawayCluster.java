@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * have their own certificate authority, so nothing can pass between them and the real cluster.
  */
 final class ThrowawayCluster implements PeerDirectory {
-    static final Duration SITE_PAUSE_DURATION = Duration.ofMillis(2500);
+    static final Duration SITE_PAUSE_DURATION = Duration.ofSeconds(3);
 
     private static final String HOST = "127.0.0.1";
     private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
