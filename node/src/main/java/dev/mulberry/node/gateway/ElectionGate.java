@@ -3,25 +3,41 @@ package dev.mulberry.node.gateway;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays a gateway loop's replays while the shards of a failed node elect their leaders. That node's sessions all resume at
- * once, and their replays would slow every round of those elections. See journal/failure-detection.md.
+ * Orders a gateway loop's replays after a node has failed. That node's sessions all resume at once, on every shard, and their
+ * replays would slow what all sessions wait for: the elections of the node's shards, and then those shards' first replays. See
+ * journal/failure-detection.md.
  */
 final class ElectionGate {
-    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** The longest wait for each of the two phases. */
+    static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private long electingShardMask;
-    private long deadlineNanos;
+    private long resumingShardMask;
+    private long failureNanos;
 
     void onLeaderDisconnected(int shardId, long nowNanos) {
         electingShardMask |= 1L << shardId;
-        deadlineNanos = nowNanos + MAX_DELAY_NANOS;
+        resumingShardMask |= 1L << shardId;
+        failureNanos = nowNanos;
     }
 
-    void onLeaderAnswered(int shardId) {
-        electingShardMask &= ~(1L << shardId);
+    /** Returns whether the shard ended a phase, so that others may now proceed. */
+    boolean onLeaderAnswered(int shardId, boolean hasResumed) {
+        long shardBit = 1L << shardId;
+        boolean endsPhase = ((hasResumed ? resumingShardMask : electingShardMask) & shardBit) != 0;
+        electingShardMask &= ~shardBit;
+        resumingShardMask &= hasResumed ? ~shardBit : -1;
+        return endsPhase;
     }
 
-    boolean isOpen(long nowNanos) {
-        return electingShardMask == 0 || nowNanos >= deadlineNanos;
+    boolean mayReplay(int shardId, long nowNanos) {
+        if (resumingShardMask == 0) {
+            return true;
+        }
+        boolean isResuming = (resumingShardMask & (1L << shardId)) != 0;
+        long elapsedNanos = nowNanos - failureNanos;
+        return isResuming
+                ? electingShardMask == 0 || elapsedNanos >= MAX_DELAY_NANOS
+                : elapsedNanos >= 2 * MAX_DELAY_NANOS;
     }
 }

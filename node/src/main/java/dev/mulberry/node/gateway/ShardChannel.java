@@ -160,13 +160,16 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
-            context.getElectionGate().onLeaderAnswered(shardId);
-            context.requestAllChannelPolls();
 
             context.getSubscribedSessions().forEach(this::writePresence);
         }
+        boolean hasResumed = reports.getReplays().isIdle();
         while (reader.nextMessage()) {
+            hasResumed |= reader.getTemplateId() == ReplayPageDecoder.TEMPLATE_ID;
             readItem(reader);
+        }
+        if (context.getElectionGate().onLeaderAnswered(shardId, hasResumed)) {
+            context.requestAllChannelPolls();
         }
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
         long nowNanos = context.getNowNanos();
@@ -187,7 +190,7 @@ final class ShardChannel {
                     nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
         }
         if (isEstablished()) {
-            if (context.getElectionGate().isOpen(nowNanos)) {
+            if (context.getElectionGate().mayReplay(shardId, nowNanos)) {
                 reports.getReplays().writeRequests(batch);
             }
             commands.writeCommands(batch);
