@@ -87,12 +87,12 @@ final class ReplayScheduler {
         return group;
     }
 
-    /** Returns the stream's lag on a logarithmic scale. */
+    /** Returns the stream's lag on a logarithmic scale. Streams without any, which only lost their leader, are a group of their own. */
     private long getGroupKey(ReportStream stream) {
         long lagEventCount = Math.max(0, feedCursor.countEvents() - stream.delivered.countEvents());
         return stream.state == ReportStream.State.STARTING
                 ? STARTING_GROUP
-                : Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
+                : Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
     }
 
     private void writeRequest(BatchWriter batch, long replayId, List<ReportStream> group) {

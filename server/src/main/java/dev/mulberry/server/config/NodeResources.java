@@ -43,9 +43,9 @@ public record NodeResources(
             "-XX:-ZProactive",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseCompactObjectHeaders",
-            // A fixed set of compiler threads, which keep their queue while the warm-up waits for them.
+            // Compiler threads for the warm-up, which keep their queue while it waits for them. Idle ones end
+            // afterwards.
             "-XX:CICompilerCount=4",
-            "-XX:-UseDynamicNumberOfCompilerThreads",
             "-XX:TieredCompileTaskTimeout=60000",
             // Smaller units halve the compilation time, and a branch that is taken for the first time discards less.
             "-XX:FreqInlineSize=100",
