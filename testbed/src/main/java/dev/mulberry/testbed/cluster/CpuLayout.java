@@ -24,10 +24,10 @@ public final class CpuLayout {
         return cpus.removeAll(cluster.nodes().getFirst().cpus().backgroundCpus()) ? cpus : List.of();
     }
 
-    /** Returns the CPUs of the generator's other threads. If its loops have their own, these include the interrupt CPU. */
+    /** Returns the CPUs of the generator's other threads. On the interrupt CPU, one would delay every commit by a time slice. */
     public static List<Integer> getBackgroundCpus(ClusterConfiguration cluster) {
         List<Integer> generatorCpus = getGeneratorCpus(cluster);
-        List<Integer> cpus = new ArrayList<>(generatorCpus.isEmpty() ? getUsableCpus() : CpuAffinity.getCurrentCpus());
+        List<Integer> cpus = new ArrayList<>(getUsableCpus());
         cpus.removeAll(generatorCpus);
         cluster.nodes().forEach(node -> cpus.removeAll(node.cpus().loopCpus()));
         return cpus;
