@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /** Compares the final history with the other reads of it, and with the reports that sessions received. */
 final class HistoryCheck {
     /** The promised 500 ms, plus 100 ms for the difference between the recorder's clock and reference time. */
-    private static final long CLOCK_BOUND_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    static final long CLOCK_BOUND_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private static final Comparator<HistoryEvent> HISTORY_ORDER = Comparator.comparingLong(HistoryEvent::timestamp)
             .thenComparingInt(event -> event.eventId().origin());

@@ -1,6 +1,7 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,21 @@ final class MassCancelCheck implements SiteReplay.Listener {
             if (event.type().equals("MASS_CANCELLED")) {
                 firstTimestampsByMassCancel.putIfAbsent(
                         new RequestName(event.accountId(), event.requestId()), event.timestamp());
+            }
+        }
+    }
+
+    /** An age narrows what a mass cancel covers, so it must not reach back before the request was first sent. */
+    static void checkAges(List<HistoryEvent> history, Findings findings, Map<Long, RequestTrace> tracesById) {
+        for (HistoryEvent event : history) {
+            long ageNanos = TimeUnit.MILLISECONDS.toNanos(event.book().ageMillis());
+            RequestTrace trace = ageNanos > 0 ? tracesById.get(event.requestId()) : null;
+            if (trace != null && trace.getRequest() instanceof MassCancel) {
+                long elapsedNanos = event.timestamp() - trace.getFirstCopy().wallNanos();
+                findings.verifyRule(
+                        Rule.MASS_CANCEL_IS_COMPLETE,
+                        ageNanos <= elapsedNanos + HistoryCheck.CLOCK_BOUND_NANOS,
+                        () -> event + " has an ageMillis above the time since " + trace.getFirstCopy());
             }
         }
     }

@@ -2,6 +2,8 @@ package dev.mulberry.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,18 @@ class MassCancelCheckTest extends CheckFixture {
 
         assertThat(builder.findViolatedRules())
                 .isEqualTo(ageMillis > 1000 ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 700})
+    void detectsAgeThatPrecedesTheFirstCopyByMoreThanTheClockBound(int ageMillis) {
+        long requestId = 1000;
+        builder.sendRequest(builder.dealer, SITE_A, new MassCancel(requestId, RecordBuilder.BOND));
+        builder.dealer.observations().add(new Observation.MassCancelAccepted(++builder.nowNanos, requestId));
+        builder.addRepeatedMassCancel(SITE_B, requestId, ageMillis);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(ageMillis > 600 ? List.of(Rule.MASS_CANCEL_IS_COMPLETE) : List.of());
     }
 
     @Test

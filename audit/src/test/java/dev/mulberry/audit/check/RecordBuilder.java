@@ -159,6 +159,10 @@ final class RecordBuilder {
 
     /** Adds the repeat of a mass cancel whose first copy is not in the history. */
     void addRepeatedMassCancel(int site, int ageMillis) {
+        addRepeatedMassCancel(site, 1, ageMillis);
+    }
+
+    void addRepeatedMassCancel(int site, long requestId, int ageMillis) {
         BookFields fields = new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ageMillis, null);
         history.add(new HistoryEvent(
                 allocateEventId(site),
@@ -166,7 +170,7 @@ final class RecordBuilder {
                 nowNanos,
                 "MASS_CANCELLED",
                 dealer.accountId(),
-                1,
+                requestId,
                 0,
                 0,
                 0,
