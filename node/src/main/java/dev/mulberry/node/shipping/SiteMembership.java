@@ -48,7 +48,14 @@ final class SiteMembership {
     /** A replacement must not read its predecessor's requests, or run their repeats, under older rules than they ran under. */
     boolean mayImport() {
         NodeContext node = shard.getNodeContext();
-        return isIncarnationLogged() && (node.getSiteIncarnation() == 0 || node.isRulesVersionKnown());
+        return isIncarnationLogged()
+                && (node.getSiteIncarnation() == 0 || (node.isRulesVersionKnown() && !awaitsReferenceData()));
+    }
+
+    /** An import ends the join, after which the shard trades. It must have the venue's halts and lot sizes by then. */
+    private boolean awaitsReferenceData() {
+        long version = shard.getNodeContext().getReferenceData().getVersion();
+        return isJoining(shard.getEngine(), localSite) && shard.getEngine().getControlVersion() < Math.max(1, version);
     }
 
     void proposeIncarnation() {
@@ -62,6 +69,7 @@ final class SiteMembership {
     boolean isAdmittedBy(SiteProgress view) {
         ShardEngine engine = shard.getEngine();
         return isIncarnationLogged()
+                && !awaitsReferenceData()
                 && (!isJoining(engine, localSite) || view.incarnation() >= getAdmittedIncarnation(engine, localSite));
     }
 

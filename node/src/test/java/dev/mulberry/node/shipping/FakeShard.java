@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.ReferenceSource;
 import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
@@ -228,6 +229,11 @@ final class FakeShard extends InMemoryLeader {
                 sites.referenceData);
         node.setSiteIncarnation(sites.incarnations[site]);
         node.markRulesVersionReported();
+        if (node.getSiteIncarnation() > 0) {
+            CommandWriter commands = new CommandWriter();
+            int length = commands.writeControlVersion(Long.MAX_VALUE);
+            propose(commands.getBuffer(), 0, length);
+        }
         service = new ShippingService(this, statusTable);
         requestPoll();
     }

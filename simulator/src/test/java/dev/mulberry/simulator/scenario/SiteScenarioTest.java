@@ -181,6 +181,24 @@ class SiteScenarioTest extends Scenario {
     }
 
     @Test
+    void replacementImportsNothingBeforeItHasTheReferenceData() {
+        destroySite("c");
+        int oldEventCount = listEvents("c").size();
+        runCommand("a", "site.retire", "c");
+        runCommand("a", "site.join", "c");
+        Fault controlCut = dropMessages(
+                Links.around("c").and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL));
+        simulation.replaceSite("c");
+        runForMillis(5000);
+        assertThat(getEngine("c").getLastIndex(SITE_A)).isZero();
+        assertThat(listEvents("c")).hasSize(oldEventCount);
+
+        controlCut.heal();
+        simulation.awaitReadiness();
+        assertThat(buy(connectTrader("c"), 10)).isEqualTo(10);
+    }
+
+    @Test
     void scenario26ReplacementWithASlowClockLeavesTheStableHistoryUnchanged() {
         destroySite("c");
         int oldEventCount = listEvents("c").size();
