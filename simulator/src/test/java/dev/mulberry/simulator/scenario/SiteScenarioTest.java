@@ -187,7 +187,7 @@ class SiteScenarioTest extends Scenario {
         runCommand("a", "site.retire", "c");
         runCommand("a", "site.join", "c");
         Fault controlCut = dropMessages(
-                Links.around("c").and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL));
+                Links.oneWay("c", "c").and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL));
         simulation.replaceSite("c");
         runForMillis(5000);
         assertThat(getEngine("c").getLastIndex(SITE_A)).isZero();
