@@ -431,7 +431,7 @@ Only io_uring was compared with a document, the kernel's header. For the rest, t
 
 ### The final pass
 
-[docs/testing.md](../docs/testing.md#results) has the results. On 166151da, seed 1452 failed, and so did both upgrades, with false alarms of the kinds above.
+On 166151da, seed 1452 failed, and so did both upgrades, with false alarms of the kinds above.
 The ten-minute cut and the six other audits on one machine passed. Everything but the planted bugs and the peak without io_uring was then repeated
 with the fix of 6fe7f934. **No run at the peak passed,** and neither did the repeated cut or the repeated run with groups of five.
 
@@ -452,3 +452,49 @@ with the fix of 6fe7f934. **No run at the peak passed,** and neither did the rep
 
 Each retirement was ordered under load, but only the first completed before the load ended. Not audited: the peak on one host, a ten-minute cut at
 the peak, full disks, NTP servers, witness recovery on real processes, the upgrade of a FIX gateway, and FIX market data.
+
+## The pass on 98aa686
+
+A reviewer who wrote none of the changes after 272da2e read them, and ran the pass in [docs/testing.md](../docs/testing.md#results).
+Nobody else has checked that reviewer's two fixes.
+
+| Changed test or checker | Verdict |
+|---|---|
+| `WithdrawalChecker` honours a repeat's age | Sound: the age spares only what started after the client saw the acceptance |
+| `MassCancelCheck` does too | **Too loose.** It trusted the event's age, so an overstated one excused itself. The age is now checked against the first copy, and the manual states the tolerance |
+| `bench` counts a final cancel of a forgotten target as answered | Sound: that report is documented as final |
+| `ReplicationScenarioTest`, `LotSizeChecker` | Stricter |
+| `PlacementTest` allows replicas two hours instead of 200 s | Looser, as balancing by long-term load requires. Another case bounds a saturated node's relief at 60 s |
+| The Raft harness applies entries itself | Sound. Polling again after an application reproduces the four `WitnessTest` failures, and delaying the harness's connection resets by 5 ms removes them. A reset there can overtake the peer's last message, which then clears its crash mark and delays the registration |
+
+| Finding | Evidence | State |
+|---|---|---|
+| A replacement site traded before its shards had applied the reference data, and so split and parked odd lots | 2 of 2,000 seeds on cf8e81b | It waits for that data. Delaying only its imports made nodes ready while still joining, so its heartbeats wait too |
+| A session received nothing for 20 s after a draining node logged it out, for the second time in 0.6 s | Seed 109,917. All three sites logged the final cancel that it awaited | **Open.** Why it did not resume is not known |
+| A mass cancel with a fixed id is accepted, and ends nothing after the first time | Code. The manual of 0.4.0 demands rising ids, but a large fixed one covered everything | The changelog and the guarantees warn of it |
+| A node's readiness does not depend on the end of its site's join | Code | Open. Orders get `UNAVAILABLE` meanwhile |
+
+Reading found no fault in the native tables, logged early cancels, `ACCOUNT_WITHDRAWN`, `ElectionGate` or `ApplyScheduler`.
+
+| Checks at the peak with io_uring, with no violation | Count |
+|---|---|
+| 1: posting states within their quantity; requests run at most once | 4,595,180; 10,773,814 |
+| 2: reports in the final history; confirmed fill reports of the lost site kept | 19,397,658; 2,640,231 |
+| 3: events identical at both survivors; reports in order | 13,419,956; 19,539,826 |
+| 4: cancels, none refused; checks against mass cancels | 311,113; 4,534,658 |
+| 5: events within the clock bound | 10,784,531 |
+
+The longest cancel delay was 1.5 s, and 4.3 s without io_uring, of 5 s allowed.
+
+The cut on nine machines lasted 16 minutes instead of ten, so the checker read sites that were still partitioned, and eleven rules failed. Those
+include 33 `NO_OVERSELL` alarms. The two that we read lack the posting's `POSTED` report. After the heal, `status` showed no problem.
+
+A first upgrade passed, but its load of 90 s ended before the last site restarted. The second had 400 s. Both used the current checker
+with the client and protocol jars of 0.4.0.
+
+One `bench` run of `open` at 150,000 orders/s for 60 s, on six 8-vCPU nodes per site with 9,400 connections, had no violation and no unanswered request.
+The worst generator's fill p50 was 49 ms and its p99 381 ms, with a probe of 11 and 71 ms, 4,105 overload refusals and 38 elections. That is far worse than
+[on 41975ccf](scale-out.md), whose probe was three times as fast. The audits ran beside it on other machines, and the cause was not isolated.
+
+Not audited on this commit: the peak on one host, a ten-minute cut above 5,000 requests/s, `retention`, `placement`, full disks, NTP servers and the
+upgrade of a FIX gateway.
