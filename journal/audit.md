@@ -470,7 +470,7 @@ Nobody else has checked that reviewer's two fixes.
 | Finding | Evidence | State |
 |---|---|---|
 | A replacement site traded before its shards had applied the reference data, and so split and parked odd lots | 2 of 2,000 seeds on cf8e81b | It waits for that data. Delaying only its imports made nodes ready while still joining, so its heartbeats wait too |
-| A session received nothing for 20 s after a draining node logged it out, for the second time in 0.6 s | Seed 109,917. All three sites logged the final cancel that it awaited | **Open.** Why it did not resume is not known |
+| A session received nothing for 20 s after a draining node logged it out, for the second time in 0.6 s | Seed 109,917. All three sites logged the final cancel that it awaited | **Open.** It kept opening connections, and each failed before its logon. Why is not known |
 | A mass cancel with a fixed id is accepted, and ends nothing after the first time | Code. The manual of 0.4.0 demands rising ids, but a large fixed one covered everything | The changelog and the guarantees warn of it |
 | A node's readiness does not depend on the end of its site's join | Code | Open. Orders get `UNAVAILABLE` meanwhile |
 
