@@ -89,3 +89,17 @@ neighbouring seconds, and one with it for 36 against 18 to 21. That host was too
 
 **A killed candidate.** On 16 nodes in virtual time, a kill just after a drain delayed an order by 196 ms: the node had won its votes but
 sent no entry, so its reset meant nothing to the voters. They now also stand when the node that they voted for disconnects.
+
+## Elections before replays
+
+At the peak, a killed node's shards had leaders only after 105 ms, although the kill was noticed within 10. Its thousand sessions resumed on all
+64 shards at once, and each round of the elections waited behind their replays. `ElectionGate` now orders that work. One run per figure:
+
+| Change | Leaders after, ms | `max_stall_ms` |
+|---|---|---|
+| None | 105 | 182 |
+| No replay until the elections end | 27 | 64, 102, 160, 89 |
+| The re-elected shards replay first | 27 | 123 |
+
+Streams that only lost their leader then got a replay group of their own, so that they do not wait for the history reads of moved sessions.
+[Performance](../docs/performance.md#other-workloads-and-faults) has the runs with that change.

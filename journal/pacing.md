@@ -91,5 +91,5 @@ them now, and no test covers that gap under load pressure.
 ## Not built
 
 - **A few Raft groups for 64 shards.** Raft is 8% of a shard loop in a profile, and applying is 58%. The change needs a format migration.
-- **The book-centric ledger** ([engine-speed.md](engine-speed.md)). It is the step that the target now depends on.
+- **The book-centric ledger** ([engine-speed.md](engine-speed.md)). It was built later, with the changes of [tail-latency.md](tail-latency.md).
 - The measurements, each alone, of `sched_setattr`, the compiler's priority and `log_writer_cpus`.
