@@ -60,3 +60,8 @@ All are at 150,000 orders/s with tracing on, and several with `perf` too. † ma
 In the run with 146, every process of the VM froze together for up to 50 ms, in steps of 100 ms, with 0.01 cores of steal. That pattern fits a CPU
 quota on the host, which we could not confirm. It caused 307 unplanned elections, 50,534 refusals and a cancel of 1.07 s, and no violation. A short
 run with a kill just before it had a stall of 634 ms. From then on the disk stopped for 35 ms every 10 s, also for a lone writer on the idle VM.
+
+## Result
+
+**The target is still missed.** On the Zen 3 VM, d7cf8a7 had a p99 of 9.8, 12.7, 7.1, 7.0, 7.9 and 30† ms with seeds 401 to 406. Alternately with
+0.4.0, with seeds 411 to 413, it had 44†, 7.2 and 9.2 against 87, 20 and 21. Release 0.4.0 reports no steal. On the Zen 5 VM it had 8.1 and 11.0.
