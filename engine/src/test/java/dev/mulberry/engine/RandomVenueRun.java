@@ -63,6 +63,7 @@ final class RandomVenueRun {
 
     private final TestSite followedSite;
     private long lastRequestId;
+    private int initialRulesVersion;
     private int lostSite = NO_SITE;
     private boolean retired;
     private boolean replaced;
@@ -83,8 +84,9 @@ final class RandomVenueRun {
         venue.getSites().forEach(site -> prepareSite(site, 0));
     }
 
-    /** Makes each site start under rules version 3, and change to the newest version at a step of its own. */
-    RandomVenueRun withUpgrade() {
+    /** Makes each site start under {@code rulesVersion}, and change to the newest version at a step of its own. */
+    RandomVenueRun withUpgrade(int rulesVersion) {
+        initialRulesVersion = rulesVersion;
         Arrays.setAll(upgradeSteps, _ -> random.nextInt(STEP_COUNT));
         return this;
     }
@@ -100,7 +102,8 @@ final class RandomVenueRun {
     Set<EventType> run() {
         for (int step = 0; step < STEP_COUNT; step++) {
             for (TestSite site : venue.getSites()) {
-                site.rulesVersion = step < upgradeSteps[site.site] ? 3 : EntryWriter.MAX_RULES_VERSION;
+                site.rulesVersion =
+                        step < upgradeSteps[site.site] ? initialRulesVersion : EntryWriter.MAX_RULES_VERSION;
             }
             sendRequest(venue.getSite(random.nextInt(MAX_SITE_COUNT)));
             injectFault();

@@ -42,10 +42,11 @@ class RandomVenueTest {
         }
     }
 
-    @Test
-    void conservesQuotaAndConvergesWhileSitesChangeTheirRulesVersion() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void conservesQuotaAndConvergesWhileSitesChangeTheirRulesVersion(int initialRulesVersion) {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 4); seed++) {
-            assertThatCode(new RandomVenueRun(seed).withUpgrade()::run)
+            assertThatCode(new RandomVenueRun(seed).withUpgrade(initialRulesVersion)::run)
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();
         }

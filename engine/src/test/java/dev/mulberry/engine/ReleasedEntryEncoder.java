@@ -6,10 +6,9 @@ import java.nio.ByteOrder;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encodes entries as release 0.4.0 did. It does not use the generated encoders, whose commands gain fields. */
+/** Encodes entries as releases 0.4.0 and 0.5.0 did. It does not use the generated encoders, whose commands gain fields. */
 final class ReleasedEntryEncoder {
     private static final int SCHEMA_ID = 2;
-    private static final int SCHEMA_VERSION = 3;
     private static final int MESSAGE_HEADER_BYTES = 8;
     private static final int ENTRY_HEADER_BYTES = MESSAGE_HEADER_BYTES + Command.ENTRY_HEADER.getBlockLength();
     private static final long[] EDGE_VALUES = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, 1_000_000_000_000_000L};
@@ -32,7 +31,12 @@ final class ReleasedEntryEncoder {
         FENCE_VOTE(15, "1"),
         RETIRE_SITE(16, "14"),
         JOIN_SITE(17, "14"),
-        CONFIRMATION(19, "8");
+        CONFIRMATION(19, "8"),
+        VERSION_4_ORDER(4, "4841188844"),
+        VERSION_4_MASS_CANCEL(6, "4848118"),
+        CLOSE(25, "44"),
+        ADVANCE_FRONTIER(30, ""),
+        INSTRUMENT(31, "8441");
 
         private final int templateId;
         private final String fieldSizes;
@@ -49,11 +53,16 @@ final class ReleasedEntryEncoder {
 
     private final ByteBuffer bytes =
             ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN).position(ENTRY_HEADER_BYTES);
+    private final int schemaVersion;
     private int commandOffset;
+
+    ReleasedEntryEncoder(int schemaVersion) {
+        this.schemaVersion = schemaVersion;
+    }
 
     void addCommand(Command command, long... fields) {
         commandOffset = bytes.putInt(0).position();
-        putMessage(command, SCHEMA_VERSION, fields);
+        putMessage(command, schemaVersion, fields);
         putCommandLength();
     }
 

@@ -16,6 +16,7 @@ import static dev.mulberry.engine.ReleasedEntryEncoder.Command.POST;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.RETIRE_SITE;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.SITE_CONTACT;
 
+import dev.mulberry.engine.ReleasedEntryEncoder.Command;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
@@ -31,8 +32,8 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
- * Seeded command logs for three sites under rules versions 1 to 3, with faults, damaged commands and equal ids at two
- * sites. Release 0.4.0 computed the expected digests from this class, so any change to the commands invalidates them.
+ * Seeded command logs for three sites under the released rules versions, with faults, damaged commands and equal ids at two
+ * sites. Those releases computed the expected digests from this class, so any change to the commands invalidates them.
  */
 final class ReleasedRulesRun {
     static final int STEP_COUNT = 1500;
@@ -47,10 +48,11 @@ final class ReleasedRulesRun {
     final Set<EventType> eventTypes = EnumSet.noneOf(EventType.class);
     final Site[] sites = new Site[SITE_COUNT];
 
-    private final ReleasedEntryEncoder entry = new ReleasedEntryEncoder();
+    private final ReleasedEntryEncoder entry;
     private final List<Target> targets = new ArrayList<>(List.of(new Target(0, 1, 0)));
     private final Random random;
-    private final int rulesVersion;
+    private final int initialRulesVersion;
+    private final int version4Step;
     private final int instrumentCount;
     private final int priceCount;
     private final int maxRequestsPerEntry;
@@ -66,6 +68,7 @@ final class ReleasedRulesRun {
     private long nowNanos;
     private long lastRequestId = 1;
     private long digest;
+    private int closeCount;
 
     /** One engine, and its copies of the three origin logs. */
     final class Site implements EngineListener {
@@ -100,9 +103,13 @@ final class ReleasedRulesRun {
         }
     }
 
-    ReleasedRulesRun(long seed) {
+    /** With a {@code maxRulesVersion} of 4, every fourth seed starts under an older version. */
+    ReleasedRulesRun(long seed, int maxRulesVersion) {
+        entry = new ReleasedEntryEncoder(maxRulesVersion);
+        int upgradeStep = seed % 4 == 0 ? STEP_COUNT / 3 : 0;
+        version4Step = maxRulesVersion < 4 ? Integer.MAX_VALUE : upgradeStep;
         random = new Random(KeyHash.combine(seed, 1));
-        rulesVersion = pickValue(1, 2, 3, 3, 3, 3);
+        initialRulesVersion = pickValue(1, 2, 3, 3, 3, 3);
         instrumentCount = pickValue(1, 2, 30);
         priceCount = pickValue(1, 3, 60);
         maxRequestsPerEntry = pickValue(1, 1, 3, 20);
@@ -117,10 +124,11 @@ final class ReleasedRulesRun {
         Arrays.setAll(sites, site -> new Site(site, 0));
     }
 
-    /** Prints the digests of seeds 1 to {@code arguments[0]}, for the engine on the class path. */
+    /** Prints the digests of seeds 1 to {@code arguments[0]} up to rules version {@code arguments[1]}, for the engine on the class path. */
     public static void main(String[] arguments) {
         LongStream.rangeClosed(1, Long.parseLong(arguments[0]))
-                .forEach(seed -> System.out.println(new ReleasedRulesRun(seed).runUntil(STEP_COUNT)));
+                .forEach(seed -> System.out.println(
+                        new ReleasedRulesRun(seed, Integer.parseInt(arguments[1])).runUntil(STEP_COUNT)));
     }
 
     /** Returns a digest of every event that any site has applied, and of the entry in which it did. */
@@ -149,7 +157,8 @@ final class ReleasedRulesRun {
 
     private void applyEntry(Site site) {
         long wallNanos = START_WALL_NANOS + nowNanos + site.clockOffsetNanos;
-        entry.applyTo(site.engine, rulesVersion, !hasChance(2), wallNanos, nowNanos, !hasChance(1));
+        entry.applyTo(
+                site.engine, isVersion4() ? 4 : initialRulesVersion, !hasChance(2), wallNanos, nowNanos, !hasChance(1));
     }
 
     private void addImports(int site) {
@@ -197,6 +206,8 @@ final class ReleasedRulesRun {
                     requestId,
                     target.instrumentId(),
                     target.requestId());
+        } else if (isVersion4()) {
+            addVersion4MassCancel(target, requestId);
         } else {
             entry.addCommand(
                     MASS_CANCEL,
@@ -226,17 +237,21 @@ final class ReleasedRulesRun {
                     minQuantity,
                     pickValue(0, 0, 0, 100));
         } else {
+            long[] fields = {
+                name.accountId(),
+                name.requestId(),
+                name.instrumentId(),
+                side,
+                timeInForce,
+                pickPrice(),
+                quantity,
+                minQuantity,
+                pickValue(0, 50, 250),
+                isVersion4() ? pickValue(0, 5, 500, 10_000) : 0
+            };
             entry.addCommand(
-                    ORDER,
-                    name.accountId(),
-                    name.requestId(),
-                    name.instrumentId(),
-                    side,
-                    timeInForce,
-                    pickPrice(),
-                    quantity,
-                    minQuantity,
-                    pickValue(0, 50, 250));
+                    isVersion4() ? Command.VERSION_4_ORDER : ORDER,
+                    isVersion4() ? fields : Arrays.copyOf(fields, fields.length - 1));
         }
         if (isPost || hasChance(30)) {
             targets.add(name);
@@ -259,8 +274,47 @@ final class ReleasedRulesRun {
             case 14 -> entry.addCommand(DISABLE_ACCOUNT, 0, 1, hasChance(15) ? 1 : 0);
             case 15 -> entry.addCommand(DISCONNECT_TIMEOUT, random.nextInt(ACCOUNT_COUNT), pickValue(0, 500));
             case 16, 17 -> entry.addCommand(CONFIRMATION, sites[peer].engine.getLastIndex(site));
+            default -> {
+                if (isVersion4()) {
+                    addVersion4ControlCommand();
+                }
+            }
+        }
+    }
+
+    private void addVersion4ControlCommand() {
+        switch (random.nextInt(60)) {
+            case 0, 1 -> {
+                closeCount += hasChance(10) ? 1 : 0;
+                entry.addCommand(Command.CLOSE, closeCount, closeCount / 2);
+            }
+            case 2 -> entry.addCommand(Command.ADVANCE_FRONTIER);
+            case 3 ->
+                entry.addCommand(
+                        Command.INSTRUMENT,
+                        0,
+                        random.nextInt(instrumentCount),
+                        pickValue(1, 1, 1, 2),
+                        hasChance(2) ? 1 : 0);
+            case 4, 5 -> addVersion4MassCancel(pickTarget(), hasChance(50) ? ++lastRequestId : 1_000_000 + step / 300);
             default -> {}
         }
+    }
+
+    private void addVersion4MassCancel(Target target, long requestId) {
+        entry.addCommand(
+                Command.VERSION_4_MASS_CANCEL,
+                target.accountId(),
+                hasChance(80) ? requestId : Long.MAX_VALUE,
+                pickValue(-1, target.instrumentId()),
+                hasChance(30) ? target.requestId() + random.nextInt(3) : 0,
+                random.nextInt(2),
+                random.nextInt(2),
+                pickValue(0, 0, 50, 3000));
+    }
+
+    private boolean isVersion4() {
+        return step >= version4Step;
     }
 
     private Target pickTarget() {

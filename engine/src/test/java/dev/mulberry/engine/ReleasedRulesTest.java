@@ -14,24 +14,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A differential test against the engine of release 0.4.0, which wrote the resources. A restart replays the command log
+ * A differential test against the engines of releases 0.4.0 and 0.5.0, which wrote the resources. A restart replays the command log
  * and other sites hold its events' hashes, so a difference is a divergence: gate the change on a new rules version.
  */
 class ReleasedRulesTest {
     private static final int SNAPSHOT_STEP = 700;
     private static final List<Integer> SNAPSHOT_SEEDS = List.of(1, 3, 5, 16, 17);
 
-    /** All that release 0.4.0 has, except frontier markers and proxy votes. */
-    private static final int REACHED_EVENT_TYPE_COUNT = 31;
-
-    /** Writes snapshot-format-2.gz to {@code arguments[0]}, if the engine of release 0.4.0 is on the class path. */
+    /** Writes snapshots of rules version {@code arguments[1]} to {@code arguments[0]}, with the engine on the class path. */
     public static void main(String[] arguments) throws IOException {
         try (OutputStream output = new GZIPOutputStream(new FileOutputStream(arguments[0]))) {
             for (int seed : SNAPSHOT_SEEDS) {
-                ReleasedRulesRun run = new ReleasedRulesRun(seed);
+                ReleasedRulesRun run = new ReleasedRulesRun(seed, Integer.parseInt(arguments[1]));
                 run.runUntil(SNAPSHOT_STEP);
                 for (ReleasedRulesRun.Site site : run.sites) {
                     site.engine.captureSnapshot().writeTo(output);
@@ -40,25 +38,29 @@ class ReleasedRulesTest {
         }
     }
 
-    @Test
-    void entriesOfRulesVersions1To3GiveTheReleasedEvents() {
-        List<String> expectedDigests = readExpectedDigests();
+    /** The runs reach all event types of their release, except proxy votes and the frontier markers of 0.4.0. */
+    @ParameterizedTest
+    @CsvSource({"3, 31", "4, 38"})
+    void entriesOfReleasedRulesVersionsGiveTheReleasedEvents(int maxRulesVersion, int expectedEventTypeCount) {
+        List<String> expectedDigests = readExpectedDigests(maxRulesVersion);
         Set<EventType> eventTypes = EnumSet.noneOf(EventType.class);
         for (int seed = 1; seed <= expectedDigests.size(); seed++) {
-            ReleasedRulesRun run = new ReleasedRulesRun(seed);
+            ReleasedRulesRun run = new ReleasedRulesRun(seed, maxRulesVersion);
 
             assertThat(run.runUntil(STEP_COUNT)).as("digest of seed %d", seed).isEqualTo(expectedDigests.get(seed - 1));
             eventTypes.addAll(run.eventTypes);
         }
-        assertThat(eventTypes).hasSize(REACHED_EVENT_TYPE_COUNT);
+        assertThat(eventTypes).hasSize(expectedEventTypeCount);
     }
 
     /** Fails if a part of format 2 gets another's name, or if an entry of an older version writes to a new part. */
-    @Test
-    void snapshotOfFormat2GivesTheStateOfAReplicaThatNeverRestarted() throws IOException {
-        try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream("/snapshot-format-2.gz"))) {
+    @ParameterizedTest
+    @CsvSource({"3, /snapshot-format-2.gz", "4, /snapshot-rules-4.gz"})
+    void releasedSnapshotGivesTheStateOfAReplicaThatNeverRestarted(int maxRulesVersion, String resource)
+            throws IOException {
+        try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream(resource))) {
             for (int seed : SNAPSHOT_SEEDS) {
-                ReleasedRulesRun run = new ReleasedRulesRun(seed);
+                ReleasedRulesRun run = new ReleasedRulesRun(seed, maxRulesVersion);
                 run.runUntil(SNAPSHOT_STEP);
                 for (ReleasedRulesRun.Site site : run.sites) {
                     long expectedHash = site.engine.captureSnapshot().computeHash();
@@ -69,12 +71,13 @@ class ReleasedRulesTest {
                             .isEqualTo(expectedHash);
                 }
                 assertThat(run.runUntil(STEP_COUNT))
-                        .isEqualTo(readExpectedDigests().get(seed - 1));
+                        .isEqualTo(readExpectedDigests(maxRulesVersion).get(seed - 1));
             }
         }
     }
 
-    private List<String> readExpectedDigests() {
-        return linesOf(getClass().getResource("/released-rules-digests.txt"));
+    private List<String> readExpectedDigests(int maxRulesVersion) {
+        return linesOf(getClass()
+                .getResource(maxRulesVersion == 3 ? "/released-rules-digests.txt" : "/released-rules-4-digests.txt"));
     }
 }

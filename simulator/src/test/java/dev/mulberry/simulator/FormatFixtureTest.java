@@ -64,7 +64,8 @@ class FormatFixtureTest {
                 "/format-version-2.zip",
                 "/format-version-3.zip",
                 "/format-version-4.zip",
-                "/format-version-5.zip"
+                "/format-version-5.zip",
+                "/format-version-5-release.zip"
             })
     void clusterFindsEveryAccountPostingAndFill(String fixture) throws IOException {
         Scheduler scheduler = new Scheduler(1);

@@ -14,15 +14,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares the events of the workloads under rules version 3 with those of release 0.4.0. After a change to a workload,
- * {@link #main} prints new digests if that release's engine is first on the class path.
+ * Compares the events of the workloads under rules versions 3 and 4 with those of releases 0.4.0 and 0.5.0. After a change to a workload,
+ * {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine is first on the class path.
  */
 class ReleasedWorkloadsTest {
     private static final PolicySettings POLICY = new PolicySettings(PolicyKind.FORECAST, 0, 70, 1000);
 
     public static void main(String[] arguments) {
         for (WorkloadKind kind : WorkloadKind.values()) {
-            System.out.println(kind.name() + ", " + computeDigest(kind));
+            System.out.println(kind.name() + ", " + computeDigest(kind, Integer.parseInt(arguments[0])));
         }
     }
 
@@ -35,17 +35,29 @@ class ReleasedWorkloadsTest {
         "BURSTY, 864de05f36d31d42"
     })
     void rulesVersion3GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
-        assertThat(computeDigest(kind)).isEqualTo(expectedDigest);
+        assertThat(computeDigest(kind, 3)).isEqualTo(expectedDigest);
     }
 
-    private static String computeDigest(WorkloadKind kind) {
+    @ParameterizedTest
+    @CsvSource({
+        "OPEN, 25d6a2c97ad3d9e5",
+        "SCARCE, 1b604685c0e5721b",
+        "BLOCKS, 26ff5c2b75417f40",
+        "QUOTES, e276d5625ba7c01e",
+        "BURSTY, 8ab92cc77e0c6586"
+    })
+    void rulesVersion4GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
+        assertThat(computeDigest(kind, 4)).isEqualTo(expectedDigest);
+    }
+
+    private static String computeDigest(WorkloadKind kind, int rulesVersion) {
         int ordersPerSecond = kind == WorkloadKind.QUOTES || kind == WorkloadKind.BLOCKS ? 1000 : 5000;
         CentralOutcome central = new CentralOutcome(new Workload(
                 kind, ordersPerSecond, Duration.ofSeconds(4), 1, Population.create(MAX_SITE_COUNT, 300, 500)));
         return Long.toHexString(central.requestsByShard.parallelStream()
                 .mapToLong(requests -> {
                     ShardReplay replay = new ShardReplay(new ReplayTotals(central), (_, _) -> {});
-                    replay.setRulesVersion(3);
+                    replay.setRulesVersion(rulesVersion);
                     replay.run(requests, POLICY, Protocol.DEFAULT_PRICE_PROTECTION_BPS, central.durationMillis);
                     return replay.computeDigest();
                 })
