@@ -117,6 +117,7 @@ final class EntryProcessor {
             runBackgroundWork();
             idleUntilNanos = computeDueNanos();
         }
+        state.frontierSamples().recordFrontier(state.controls().getRulesVersion());
         listener.onEntryWork(budget.getInputCount(), state.budget().getSpentRowCount());
     }
 

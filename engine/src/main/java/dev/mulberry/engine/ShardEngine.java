@@ -149,6 +149,11 @@ public final class ShardEngine {
         return state.membership().computeFrontier();
     }
 
+    /** Returns a timestamp through which the history was already stable at {@code timestamp}. */
+    public long findFrontierAt(long timestamp) {
+        return state.frontierSamples().findFrontierAt(timestamp);
+    }
+
     /** Returns the newest incarnation of {@code site} that has joined. */
     public int getIncarnation(int site) {
         return state.membership().getIncarnation(site);

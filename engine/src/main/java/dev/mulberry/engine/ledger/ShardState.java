@@ -3,6 +3,7 @@ package dev.mulberry.engine.ledger;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Contacts;
 import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.FrontierSamples;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -28,6 +29,7 @@ public record ShardState(
         RequestTable requests,
         Withdrawals withdrawals,
         RecentTransfers recentTransfers,
+        FrontierSamples frontierSamples,
         WorkBudget budget) {
     public static ShardState createEmpty(EngineSettings settings) {
         int site = settings.site();
@@ -59,6 +61,7 @@ public record ShardState(
                 new RequestTable(store, clock, logs, membership, controls, settings),
                 new Withdrawals(store, cancelScopes, postings, controls, settings),
                 new RecentTransfers(store, logs, membership),
+                new FrontierSamples(store, clock, logs, membership, site, settings.siteCount()),
                 budget);
     }
 

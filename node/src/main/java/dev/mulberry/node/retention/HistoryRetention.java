@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * The events that one replica may archive once a snapshot is durable. An event qualifies when the snapshot covers it,
- * it is older than the retention period, and every site has acknowledged it.
+ * it has been stable for the retention period, and every site has acknowledged it.
  *
  * <p>Age is measured from the frontier, not from a clock, so a clock that jumps ahead archives nothing. A retired site
  * stops acknowledging, which keeps the later events for its replacement.
@@ -24,7 +24,7 @@ public final class HistoryRetention {
      */
     public HistoryRetention(ShardEngine engine, Duration period) {
         maxIndexes = new long[period.isZero() ? 0 : engine.getSettings().siteCount()];
-        maxTimestamp = engine.getFrontier() - period.toNanos();
+        maxTimestamp = engine.findFrontierAt(engine.getFrontier() - period.toNanos());
         Arrays.setAll(maxIndexes, origin -> getAcknowledgedIndex(engine, origin));
     }
 

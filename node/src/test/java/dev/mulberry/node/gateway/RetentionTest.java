@@ -29,6 +29,11 @@ class RetentionTest extends VenueFixture {
 
         venue.getLeader(SITE_C, 0).committing = true;
         venue.runMillis(3000);
+        // The period starts when the events become stable, and only later events show that it has passed.
+        for (int requestId = 20_001; requestId <= 20_002; requestId++) {
+            trader.buy(requestId, 0, 1);
+            venue.runMillis(300);
+        }
         assertThat(archiveEvents(SHORT_PERIOD)).isPositive();
     }
 

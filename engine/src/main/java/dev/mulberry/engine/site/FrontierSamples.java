@@ -1,0 +1,107 @@
+package dev.mulberry.engine.site;
+
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.SmallTable;
+import dev.mulberry.engine.state.StateStore;
+
+/**
+ * Where the stable history ended at earlier times. Retention counts an event's age from when it became stable, which
+ * after a partition is long after its timestamp.
+ *
+ * <p>Samples get sparser with age. A missing sample only makes the answer earlier, and so delays retention.
+ */
+public final class FrontierSamples {
+    private static final int FIRST_RULES_VERSION = 5;
+    private static final int MAX_SAMPLE_COUNT = 256;
+    private static final long SAMPLE_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+    private static final int STABLE_SINCE = 0;
+    private static final int FRONTIER = 1;
+
+    private final ShardClock clock;
+    private final OriginLogs logs;
+    private final Membership membership;
+    private final int localSite;
+    private final boolean needsConfirmation;
+    private final SmallTable samples;
+    private final Scalar sampleCount;
+    /** The frontier of the next sample, or 0. It is stable once the local log is confirmed through {@link #pendingIndex}. */
+    private final Scalar pendingFrontier;
+
+    private final Scalar pendingIndex;
+
+    public FrontierSamples(
+            StateStore store, ShardClock clock, OriginLogs logs, Membership membership, int localSite, int siteCount) {
+        this.clock = clock;
+        this.logs = logs;
+        this.membership = membership;
+        this.localSite = localSite;
+        needsConfirmation = siteCount > 1;
+        samples = store.createSmallTable("frontierSamples.samples", MAX_SAMPLE_COUNT, 2);
+        sampleCount = store.createScalar("frontierSamples.sampleCount");
+        pendingFrontier = store.createScalar("frontierSamples.pendingFrontier");
+        pendingIndex = store.createScalar("frontierSamples.pendingIndex");
+    }
+
+    /** Runs at the end of each entry. */
+    public void recordFrontier(int rulesVersion) {
+        if (rulesVersion < FIRST_RULES_VERSION) {
+            return;
+        }
+        int count = (int) sampleCount.get();
+        if (pendingFrontier.get() == 0
+                && (count == 0
+                        || clock.getLastTimestamp() - samples.get(count - 1, STABLE_SINCE) >= SAMPLE_INTERVAL_NANOS)) {
+            pendingFrontier.set(Math.max(1, membership.computeFrontier()));
+            pendingIndex.set(logs.getLastIndex(localSite));
+        }
+        if (pendingFrontier.get() != 0
+                && (!needsConfirmation || logs.getConfirmedIndex(localSite) >= pendingIndex.get())) {
+            appendSample(pendingFrontier.get());
+            pendingFrontier.set(0);
+        }
+    }
+
+    /** Returns a timestamp through which the history was stable at {@code timestamp}. Events before the first sample count as stable at once. */
+    public long findFrontierAt(long timestamp) {
+        if (sampleCount.get() == 0) {
+            return timestamp;
+        }
+        int row = (int) sampleCount.get() - 1;
+        while (row > 0 && samples.get(row, STABLE_SINCE) > timestamp) {
+            row--;
+        }
+        return Math.min(timestamp, samples.get(row, FRONTIER));
+    }
+
+    private void appendSample(long frontier) {
+        int count = (int) sampleCount.get();
+        if (count == MAX_SAMPLE_COUNT) {
+            count--;
+            for (int row = findDensestRow(); row < count; row++) {
+                setSample(row, samples.get(row + 1, STABLE_SINCE), samples.get(row + 1, FRONTIER));
+            }
+        }
+        setSample(count, clock.getLastTimestamp(), frontier);
+        sampleCount.set(count + 1L);
+    }
+
+    /** Returns the inner row whose removal leaves the smallest gap in proportion to its age. */
+    private int findDensestRow() {
+        int densestRow = 1;
+        double minRatio = Double.MAX_VALUE;
+        for (int row = 1; row < MAX_SAMPLE_COUNT - 1; row++) {
+            long start = samples.get(row - 1, STABLE_SINCE);
+            double ratio = (double) (samples.get(row + 1, STABLE_SINCE) - start) / (clock.getLastTimestamp() - start);
+            if (ratio < minRatio) {
+                minRatio = ratio;
+                densestRow = row;
+            }
+        }
+        return densestRow;
+    }
+
+    private void setSample(int row, long stableSince, long frontier) {
+        samples.set(row, STABLE_SINCE, stableSince);
+        samples.set(row, FRONTIER, frontier);
+    }
+}
