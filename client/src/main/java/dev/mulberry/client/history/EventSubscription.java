@@ -36,6 +36,7 @@ public final class EventSubscription implements AutoCloseable {
     private final EventFilter filter;
     private EventToken token;
     private boolean closed;
+    private volatile @Nullable BatchFuture lastBatch;
 
     private EventSubscription(HistorySource source, EventToken start, EventFilter filter) {
         this.source = source;
@@ -56,10 +57,15 @@ public final class EventSubscription implements AutoCloseable {
     /**
      * Returns a future for the next batch. If it fails, times out or is cancelled, no event is lost and it can be
      * requested again. It fails with {@code HISTORY_EXPIRED} if the next events are archived, and with a transient reason
-     * while a shard stays unreadable.
+     * while a shard stays unreadable. After a {@code get} that timed out or was interrupted, it returns that future again.
      */
     public CompletableFuture<HistoryBatch> nextBatch() {
-        CompletableFuture<HistoryBatch> batch = new CompletableFuture<>();
+        BatchFuture previous = lastBatch;
+        if (previous != null && previous.tryReclaim()) {
+            return previous;
+        }
+        BatchFuture batch = new BatchFuture();
+        lastBatch = batch;
         source.scheduleTask(Duration.ZERO, () -> {
             requests.removeIf(CompletableFuture::isDone);
             requests.add(batch);
