@@ -17,6 +17,8 @@ import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.InstrumentListEncoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.MessageHeaderDecoder;
+import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
@@ -26,7 +28,6 @@ import dev.mulberry.protocol.ShardLeadersQueryDecoder;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import java.nio.ByteOrder;
 import java.util.List;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -191,12 +192,17 @@ final class QueryHandler {
         ruleRows.resetCountToIndex();
     }
 
-    private static FrameWriter copyFrame(DirectBuffer message) {
-        UnsafeBuffer lengthPrefix = new UnsafeBuffer(new byte[Protocol.LENGTH_PREFIX_BYTES]);
-        lengthPrefix.putInt(0, message.capacity(), ByteOrder.LITTLE_ENDIAN);
+    /** Copies only the fields that this release knows, because a query counts as one unit of memory whatever its length. */
+    private static FrameWriter copyFrame(MessageDecoderFlyweight query) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(query.buffer(), 0);
+        int blockLength = Math.min(header.blockLength(), query.sbeBlockLength());
+        int messageLength = MessageHeaderDecoder.ENCODED_LENGTH + blockLength;
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Protocol.LENGTH_PREFIX_BYTES + messageLength]);
+        frame.putInt(0, messageLength, ByteOrder.LITTLE_ENDIAN);
+        frame.putBytes(Protocol.LENGTH_PREFIX_BYTES, query.buffer(), 0, messageLength);
+        new MessageHeaderEncoder().wrap(frame, Protocol.LENGTH_PREFIX_BYTES).blockLength(blockLength);
         FrameWriter copy = new FrameWriter();
-        copy.appendFrames(lengthPrefix, 0, lengthPrefix.capacity());
-        copy.appendFrames(message, 0, message.capacity());
+        copy.appendFrames(frame, 0, frame.capacity());
         return copy;
     }
 
@@ -252,7 +258,7 @@ final class QueryHandler {
                     selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
                 channels.get(shardId).getProgress().sendPassedCutoffs(session, cursor);
                 context.spendRows(ROWS_PER_SHARD_QUERY);
-                FrameWriter copy = copyFrame(query.buffer());
+                FrameWriter copy = copyFrame(query);
                 int accountId = session.isOperator()
                         ? ReportWriter.ALL_ACCOUNTS
                         : session.getAccount().id();

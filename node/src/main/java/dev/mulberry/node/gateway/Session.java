@@ -157,9 +157,19 @@ final class Session {
         Account current = referenceData.findAccount(getAccount().id());
         if (current != null && current.secretHash().equals(getAccount().secretHash())) {
             account = current;
+            logOutIfDisabledOperator(current, referenceData);
         } else {
             logOut(Reason.AUTHENTICATION_FAILED, "the account's secret has been replaced");
         }
+    }
+
+    /** Returns true if it ended the session. Other disabled accounts stay, to cancel and to receive their reports. */
+    boolean logOutIfDisabledOperator(Account candidate, ReferenceData referenceData) {
+        boolean refused = candidate.role() == AccountRole.OPERATOR && referenceData.isDisabled(candidate.id());
+        if (refused) {
+            logOut(Reason.ACCOUNT_DISABLED, "operator account " + candidate.name() + " is disabled");
+        }
+        return refused;
     }
 
     /** Closes a silent session. */

@@ -95,7 +95,7 @@ final class SessionRegistry {
             session.logOut(Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
         } else if (context.getNode().isDraining() && account.role() != AccountRole.OPERATOR) {
             session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
-        } else {
+        } else if (!session.logOutIfDisabledOperator(account, referenceData)) {
             acceptLogon(session, account, intervalMillis);
         }
     }

@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AmendEncoder;
+import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.DigestQueryEncoder;
 import dev.mulberry.protocol.HeartbeatDecoder;
@@ -25,6 +30,9 @@ import dev.mulberry.protocol.QuotaQueryEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
 import dev.mulberry.protocol.ShardLeadersQueryEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -117,6 +125,49 @@ class AccessControlTest extends VenueFixture {
         assertThat(trader.reasons).containsExactly(Reason.AUTHENTICATION_FAILED);
         assertThat(dealer.reasons).containsExactly(Reason.AUTHENTICATION_FAILED);
         assertThat(dealer.getReportTypes()).containsExactly(POSTED);
+    }
+
+    @Test
+    void refusesADisabledOperatorAndEndsItsSessions() {
+        NodeContext node = venue.getNode(NodeId.parseName("a1"));
+        int accountId = node.getReferenceData().getAccounts().size();
+        node.setReferenceData(node.getReferenceData()
+                .withAccounts(List.of(
+                        new Account(accountId, "operator-1", AccountRole.OPERATOR, SecretHash.hashSecret(SECRET)))));
+        FakeClient earlier = venue.openConnection("a1").logOn("operator-1", SECRET);
+        venue.runMillis(10);
+        assertThat(earlier.closed).isFalse();
+
+        node.setReferenceData(node.getReferenceData().withAccountDisabled(accountId, true));
+        FakeClient later = venue.openConnection("a1").logOn("operator-1", SECRET);
+        venue.runMillis(300);
+
+        assertThat(earlier.reasons).containsExactly(Reason.ACCOUNT_DISABLED);
+        assertThat(earlier.closed).isTrue();
+        assertThat(later.getTemplateIds()).containsExactly(LogoutDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void keepsNoPaddingOfAQuery() {
+        int paddingBytes = 30_000;
+        List<Integer> forwardedLengths = new ArrayList<>();
+        venue.leaderInputFilter = bytes -> {
+            forwardedLengths.add(bytes.length);
+            return bytes;
+        };
+        trader.outputFilter = bytes -> {
+            ByteBuffer frame = ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + paddingBytes))
+                    .order(ByteOrder.LITTLE_ENDIAN);
+            return frame.putInt(0, frame.getInt(0) + paddingBytes)
+                    .putShort(Integer.BYTES, (short) (frame.getShort(Integer.BYTES) + paddingBytes))
+                    .array();
+        };
+
+        trader.queryBook(0, 0);
+        venue.runMillis(10);
+
+        assertThat(trader.getTemplateIds()).contains(BookDecoder.TEMPLATE_ID);
+        assertThat(forwardedLengths).isNotEmpty().allMatch(length -> length < 1024);
     }
 
     @Test
