@@ -70,13 +70,25 @@ final class NodeCommands {
             throw new CommandException(refusal + "stopping it would leave " + groupCount + " groups without a majority"
                     + (causes.isEmpty() ? "" : "; draining, down or catching up: " + String.join(", ", causes)));
         }
+        // Only active nodes admit clients. They can be others than the voters while replicas move.
+        int minActiveCount = site.replicaCount() / 2 + 1;
+        long activeCount = countOtherActiveNodes(nodeId, site, data);
+        if (activeCount < minActiveCount) {
+            throw new CommandException(
+                    refusal + activeCount + " other nodes of its site are running and active, and its clients need "
+                            + minActiveCount + "; undrain or add a node first");
+        }
     }
 
-    static void requireSpareNodes(int nodeId, SiteView site, ReferenceData data) {
-        long remainingCount = site.nodes().stream()
+    private static long countOtherActiveNodes(int nodeId, SiteView site, ReferenceData data) {
+        return site.nodes().stream()
                 .filter(other -> other.nodeId() != nodeId && other.liveness() == Liveness.RUNNING)
                 .filter(other -> NodeState.readState(data, other.nodeId()) == NodeState.ACTIVE)
                 .count();
+    }
+
+    static void requireSpareNodes(int nodeId, SiteView site, ReferenceData data) {
+        long remainingCount = countOtherActiveNodes(nodeId, site, data);
         if (remainingCount < site.replicaCount()) {
             throw new CommandException("cannot remove " + NodeId.formatName(nodeId) + ": " + remainingCount
                     + " other nodes of its site are running and active, and a group has " + site.replicaCount()

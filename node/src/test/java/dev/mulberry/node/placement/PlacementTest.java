@@ -152,6 +152,23 @@ class PlacementTest {
     }
 
     @Test
+    void refusesToDrainTheNodesThatWillReplaceRemovedOnes() {
+        ModelSite site = new ModelSite(5, 3);
+        site.setState(4, NodeState.REMOVED);
+        site.setState(5, NodeState.REMOVED);
+        site.runForSeconds(120);
+        site.setState(4, NodeState.ACTIVE);
+        site.setState(5, NodeState.ACTIVE);
+        site.setState(2, NodeState.REMOVED);
+        site.setState(3, NodeState.REMOVED);
+        NodeCommands.requireSafeToStop(1, site.surveySite(), site.data);
+        site.setState(1, NodeState.DRAINING);
+
+        assertThatThrownBy(() -> NodeCommands.requireSafeToStop(4, site.surveySite(), site.data))
+                .hasMessageContaining("1 other nodes of its site are running and active, and its clients need 2");
+    }
+
+    @Test
     void refusesARemovalWithoutASpareNode() {
         ModelSite site = new ModelSite(4, 3);
         NodeCommands.requireSpareNodes(1, site.surveySite(), site.data);
