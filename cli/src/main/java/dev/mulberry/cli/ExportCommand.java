@@ -4,6 +4,7 @@ import dev.mulberry.cli.export.FollowedFile;
 import dev.mulberry.cli.export.HistoryExporter;
 import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
+import dev.mulberry.cli.export.ShardDigest;
 import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.history.EventToken;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -64,6 +66,8 @@ final class ExportCommand extends SessionCommand {
     @ArgGroup(exclusive = false)
     private @Nullable FollowOptions follow;
 
+    private final AtomicBoolean startsLate = new AtomicBoolean();
+
     @Override
     int runSession(Session session) throws IOException, InterruptedException {
         if (follow != null) {
@@ -74,10 +78,12 @@ final class ExportCommand extends SessionCommand {
             throw new IllegalArgumentException("--same-range-as cannot be combined with --after or --through");
         }
         List<ShardRange> ranges = selectRanges(session);
-        requireFirstEvents(session, ranges);
         // The names are read after the ranges, so that they include everything that the events mention.
-        long eventCount =
-                new HistoryExporter(session::getHistory, createFormatter(session)).exportHistory(ranges, outputFile);
+        long eventCount = new HistoryExporter(
+                        RangeSelector.checkFirstPages(
+                                session::getHistory, session::getDigest, ranges, this::onArchivedEvents),
+                        createFormatter(session))
+                .exportHistory(ranges, outputFile);
         Table result = new Table("file", "events", "bytes");
         result.addRow(outputFile.toString(), eventCount, Files.size(outputFile));
         printTable(result);
@@ -103,7 +109,7 @@ final class ExportCommand extends SessionCommand {
         }
         EventToken start = previousExport == null || FollowedFile.hasCheckpoint(outputFile)
                 ? options.findStart(session)
-                : options.findEnd(session, previousExport);
+                : options.findEnd(session, previousExport, this::printNote);
         options.followHistory(session, outputFile, start, this::printNote);
     }
 
@@ -151,33 +157,27 @@ final class ExportCommand extends SessionCommand {
         return selector.waitUntilStableThrough(timestamp);
     }
 
-    private void requireFirstEvents(Session session, List<ShardRange> ranges) {
-        if (ranges.stream()
-                .filter(range -> range.throughTimestamp() >= RangeSelector.FIRST_TIMESTAMP
-                        && range.after().equals(Cursor.START))
-                .noneMatch(range -> RangeSelector.hasArchivedEvents(session::getDigest, range.shard()))) {
-            return;
-        }
+    private void onArchivedEvents() {
         if (!partial) {
             throw new IllegalStateException(
                     "retention has archived the oldest events. Give --after to continue a series of exports, or --partial to start at the oldest retained event");
         }
-        printNote("Retention has archived the oldest events, so this export starts later and cannot be audited.");
+        if (!startsLate.getAndSet(true)) {
+            printNote("Retention has archived the oldest events, so this export starts later and cannot be audited.");
+        }
     }
 
     /** Reads the ranges of an export, and checks that this site has the same history up to their ends. */
     static List<ShardRange> readVerifiedRanges(Session session, Path export) throws IOException {
         List<ShardRange> ranges = ShardRange.readRanges(export);
         for (ShardRange range : ranges) {
-            if (range.shardCount() != session.getLogon().shardCount()
-                    || (range.throughTimestamp() != 0
-                            && session.getDigest(range.shard(), range.throughTimestamp())
-                                            .join()
-                                            .digest()
-                                    != range.digest())) {
-                throw new IllegalArgumentException(export + " does not match this site's history of shard "
-                        + range.shard() + "; is it from another cluster?");
+            if (range.shardCount() != session.getLogon().shardCount()) {
+                throw new IllegalArgumentException(
+                        export + " has " + range.shardCount() + " shards, but this venue has "
+                                + session.getLogon().shardCount() + "; is it from another cluster?");
             }
+            new ShardDigest(range.shard(), range.throughTimestamp(), range.digest())
+                    .requireSameHistory(session::getDigest, export);
         }
         return ranges;
     }

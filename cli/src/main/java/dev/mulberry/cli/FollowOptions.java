@@ -1,21 +1,28 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.cli.export.FollowedFile;
+import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
+import dev.mulberry.cli.export.ShardDigest;
 import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.history.EventFilter;
 import dev.mulberry.client.history.EventSubscription;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistoryBatch;
+import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -52,7 +59,8 @@ final class FollowOptions {
     }
 
     /** Returns the end of {@code previous}, which is an export or a followed file. */
-    EventToken findEnd(Session session, Path previous) throws IOException {
+    EventToken findEnd(Session session, Path previous, Consumer<String> notes)
+            throws IOException, InterruptedException {
         if (startToken != null) {
             throw new IllegalArgumentException("--token cannot be combined with --after");
         }
@@ -61,7 +69,8 @@ final class FollowOptions {
                     .map(ShardRange::through)
                     .toList());
         }
-        try (FollowedFile file = openFile(session, previous, findStart(session))) {
+        try (FollowedFile file = FollowedFile.openForReading(previous, formatSelection(session), findStart(session))) {
+            verifyHistory(session, file, previous, notes);
             return file.getToken();
         }
     }
@@ -69,11 +78,23 @@ final class FollowOptions {
     /** Returns only by an exception. */
     void followHistory(Session session, Path outputFile, EventToken start, Consumer<String> notes)
             throws IOException, InterruptedException {
-        try (FollowedFile file = openFile(session, outputFile, start);
+        try (FollowedFile file = FollowedFile.open(outputFile, formatSelection(session), start);
                 EventSubscription subscription = session.subscribeToEvents(file.getToken(), getFilter())) {
+            verifyHistory(session, file, outputFile, notes);
+            if (file.getDigests().isEmpty()) {
+                updateDigests(
+                        session,
+                        file,
+                        IntStream.range(0, session.getLogon().shardCount())
+                                .boxed()
+                                .toList(),
+                        notes);
+                file.writeCheckpoint();
+            }
             while (true) {
                 HistoryBatch batch =
                         repeatUntilAvailable(() -> subscription.nextBatch().get(), notes);
+                updateDigests(session, file, file.listShardsDueForDigest(batch), notes);
                 while (!tryAppendBatch(session, file, batch, notes)) {
                     Thread.sleep(RETRY_INTERVAL);
                 }
@@ -96,8 +117,44 @@ final class FollowOptions {
         }
     }
 
-    private FollowedFile openFile(Session session, Path file, EventToken start) throws IOException {
-        return FollowedFile.open(file, session.getLogon().accountId() + ":" + getFilter(), start);
+    /** A digest that retention has passed cannot be checked. If it has passed the token too, the subscription fails. */
+    private static void verifyHistory(Session session, FollowedFile file, Path path, Consumer<String> notes)
+            throws InterruptedException {
+        for (ShardDigest digest : file.getDigests()) {
+            repeatUntilAvailable(
+                    () -> {
+                        try {
+                            digest.requireSameHistory(session::getDigest, path);
+                        } catch (CompletionException e) {
+                            if (!(e.getCause() instanceof MulberryException failure
+                                    && failure.getReason() == Reason.HISTORY_EXPIRED)) {
+                                throw e;
+                            }
+                        }
+                        return digest;
+                    },
+                    notes);
+        }
+    }
+
+    private static void updateDigests(Session session, FollowedFile file, List<Integer> shards, Consumer<String> notes)
+            throws InterruptedException {
+        repeatUntilAvailable(
+                        () -> {
+                            List<CompletableFuture<HistoryDigest>> answers = shards.stream()
+                                    .map(shard -> session.getDigest(shard, RangeSelector.FRONTIER))
+                                    .toList();
+                            return answers.stream()
+                                    .map(CompletableFuture::join)
+                                    .map(ShardDigest::of)
+                                    .toList();
+                        },
+                        notes)
+                .forEach(file::putDigest);
+    }
+
+    private String formatSelection(Session session) {
+        return session.getLogon().accountId() + ":" + getFilter();
     }
 
     private EventFilter getFilter() {

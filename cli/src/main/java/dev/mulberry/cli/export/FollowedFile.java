@@ -18,9 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The output of {@code history export --follow}, which holds each event once however the command is stopped.
@@ -30,17 +34,18 @@ import java.util.regex.Pattern;
  */
 public final class FollowedFile implements AutoCloseable {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
-    private static final Pattern CHECKPOINT =
-            Pattern.compile("1 (?<length>\\d{1,18}) (?<selection>\\S+) (?<token>[\\w-]+)\\s*");
     private static final Pattern ROW_START = Pattern.compile(
             "(\\d+,|\\{\"shard\":\\d+,\"event_id\":\")(?<site>[abc])(?<incarnation>\\d+)-(?<shard>\\d+)-(?<index>\\d+)");
 
+    private final SortedMap<Integer, ShardDigest> digestsByShard = new TreeMap<>();
     private final FileChannel channel;
     private final Path file;
     private final Path checkpointFile;
     private final String selection;
     private EventToken token;
+    private EventToken checkpointToken;
     private long checkpointNanos;
+    private boolean hasUnsavedDigest;
 
     private FollowedFile(FileChannel channel, Path file, String selection, EventToken start) {
         this.channel = channel;
@@ -48,6 +53,7 @@ public final class FollowedFile implements AutoCloseable {
         this.selection = selection;
         checkpointFile = getCheckpointFile(file);
         token = start;
+        checkpointToken = start;
     }
 
     /**
@@ -57,14 +63,16 @@ public final class FollowedFile implements AutoCloseable {
      */
     public static FollowedFile open(Path file, String selection, EventToken start) throws IOException {
         String header = ExportFormat.ofFile(file).formatHeader();
+        if (isOrdinaryExport(file)) {
+            throw new IllegalArgumentException(
+                    file + " is an export that was written without --follow; name a new file");
+        }
         DurableFiles.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
         FileChannel channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
-            if (channel.tryLock() == null) {
-                throw new IllegalStateException("another process is writing " + file);
-            }
+            lockFile(channel, file, /* shared= */ false);
             FollowedFile followed = new FollowedFile(channel, file, selection, start);
             followed.recoverRows(header);
             return followed;
@@ -74,8 +82,50 @@ public final class FollowedFile implements AutoCloseable {
         }
     }
 
-    public static boolean hasCheckpoint(Path file) {
-        return Files.exists(getCheckpointFile(file));
+    /** Opens {@code file} only to find where it ends. Neither it nor its checkpoint changes. */
+    public static FollowedFile openForReading(Path file, String selection, EventToken start) throws IOException {
+        FileChannel channel = FileChannel.open(file);
+        try {
+            lockFile(channel, file, /* shared= */ true);
+            FollowedFile followed = new FollowedFile(channel, file, selection, start);
+            followed.readCompleteRows(followed.readCheckpoint());
+            // The next file will start after these rows, so a power loss must not remove them.
+            channel.force(/* metaData= */ true);
+            return followed;
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    /** Ignores a checkpoint that was left behind when an ordinary export took the name of a followed file. */
+    public static boolean hasCheckpoint(Path file) throws IOException {
+        return Files.exists(getCheckpointFile(file)) && !isOrdinaryExport(file);
+    }
+
+    /** Returns digests of the history that the rows came from. */
+    public List<ShardDigest> getDigests() {
+        return List.copyOf(digestsByShard.values());
+    }
+
+    /** Returns the shards whose current digest the caller must put before it appends {@code batch}. */
+    public List<Integer> listShardsDueForDigest(HistoryBatch batch) {
+        boolean checkpointDue = System.nanoTime() - checkpointNanos >= CHECKPOINT_INTERVAL.toNanos();
+        List<Integer> changedShards = IntStream.range(0, token.cursors().size())
+                .filter(shard -> !batch.token()
+                        .cursors()
+                        .get(shard)
+                        .equals(checkpointToken.cursors().get(shard)))
+                .boxed()
+                .toList();
+        return checkpointDue || !digestsByShard.keySet().containsAll(changedShards) ? changedShards : List.of();
+    }
+
+    public void putDigest(ShardDigest digest) {
+        if (digest.throughTimestamp() != 0) {
+            digestsByShard.put(digest.shard(), digest);
+            hasUnsavedDigest = true;
+        }
     }
 
     public EventToken getToken() {
@@ -86,7 +136,7 @@ public final class FollowedFile implements AutoCloseable {
         writeText(
                 formatter.formatEvents(batch.events(), ExportFormat.ofFile(file).createWriter()));
         token = batch.token();
-        if (System.nanoTime() - checkpointNanos >= CHECKPOINT_INTERVAL.toNanos()) {
+        if (hasUnsavedDigest) {
             writeCheckpoint();
         }
     }
@@ -96,9 +146,24 @@ public final class FollowedFile implements AutoCloseable {
         channel.close();
     }
 
+    private static void lockFile(FileChannel channel, Path file, boolean shared) throws IOException {
+        if (channel.tryLock(0, Long.MAX_VALUE, shared) == null) {
+            throw new IllegalStateException("another process is writing " + file);
+        }
+    }
+
+    private static boolean isOrdinaryExport(Path file) throws IOException {
+        try {
+            return !ShardRange.readRanges(file).isEmpty();
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
     private void recoverRows(String header) throws IOException {
         if (Files.exists(checkpointFile)) {
-            keepCompleteRows(readCheckpoint());
+            long length = readCompleteRows(readCheckpoint());
+            channel.truncate(length).position(length);
         } else if (channel.size() > 0) {
             throw new IllegalArgumentException(
                     file + " already exists, and " + checkpointFile + " does not; name a new file");
@@ -118,15 +183,13 @@ public final class FollowedFile implements AutoCloseable {
 
     /** Adopts the checkpoint's token, and returns its length. */
     private long readCheckpoint() throws IOException {
-        Matcher checkpoint = CHECKPOINT.matcher(Files.readString(checkpointFile));
-        if (!checkpoint.matches()) {
-            throw new IllegalArgumentException(checkpointFile + " is damaged, or is not a checkpoint of format 1");
-        }
-        if (!checkpoint.group("selection").equals(selection)) {
+        Checkpoint checkpoint = Checkpoint.readFile(checkpointFile);
+        if (!checkpoint.selection().equals(selection)) {
             throw new IllegalArgumentException(file + " was started with another --account or --internal-events");
         }
-        token = EventToken.parse(checkpoint.group("token"));
-        long length = Long.parseLong(checkpoint.group("length"));
+        token = checkpoint.token();
+        checkpoint.digests().forEach(this::putDigest);
+        long length = checkpoint.length();
         if (channel.size() < length) {
             throw new IllegalArgumentException(file + " has " + channel.size() + " bytes, but " + checkpointFile
                     + " covers " + length + "; restore it, or name a new file");
@@ -134,8 +197,8 @@ public final class FollowedFile implements AutoCloseable {
         return length;
     }
 
-    /** Advances the token over the rows after {@code syncedLength}. A crash can leave a partial row, and a power loss zeros. */
-    private void keepCompleteRows(long syncedLength) throws IOException {
+    /** Advances the token over the rows after {@code syncedLength}, and returns where they end. A crash can leave a partial row, and a power loss zeros. */
+    private long readCompleteRows(long syncedLength) throws IOException {
         InputStream input = new BufferedInputStream(Channels.newInputStream(channel.position(syncedLength)));
         long length = syncedLength;
         StringBuilder row = new StringBuilder();
@@ -154,16 +217,18 @@ public final class FollowedFile implements AutoCloseable {
                 row.setLength(0);
             }
         }
-        channel.truncate(length).position(length);
+        return length;
     }
 
     private void writeText(String text) throws IOException {
         Channels.newOutputStream(channel).write(text.getBytes(UTF_8));
     }
 
-    private void writeCheckpoint() throws IOException {
+    public void writeCheckpoint() throws IOException {
         channel.force(/* metaData= */ true);
-        DurableFiles.replaceFile(checkpointFile, "1 " + channel.position() + " " + selection + " " + token + "\n");
+        new Checkpoint(channel.position(), selection, token, getDigests()).writeFile(checkpointFile);
+        checkpointToken = token;
+        hasUnsavedDigest = false;
         checkpointNanos = System.nanoTime();
     }
 

@@ -27,7 +27,7 @@ public final class RangeSelector {
     /** The earliest time that a digest query can name, because 0 means the frontier. */
     public static final long FIRST_TIMESTAMP = 1;
 
-    private static final long FRONTIER = 0;
+    public static final long FRONTIER = 0;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** These carry no data, and the last acknowledgements of an idle shard never become stable. */
@@ -58,6 +58,28 @@ public final class RangeSelector {
     public static boolean hasArchivedEvents(DigestReader digests, int shard) {
         return readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FIRST_TIMESTAMP))
                 .isEmpty();
+    }
+
+    /**
+     * Returns {@code history} with a check of each read from the beginning, which would skip archived events. Retention can
+     * run at any time, and each replica at its own, so the check both precedes and follows the read.
+     */
+    public static Function<HistoryQuery, CompletableFuture<HistoryPage>> checkFirstPages(
+            Function<HistoryQuery, CompletableFuture<HistoryPage>> history,
+            DigestReader digests,
+            List<ShardRange> ranges,
+            Runnable archivedEventHandler) {
+        return query -> {
+            if (!query.after().equals(Cursor.START) || ranges.get(query.shard()).throughTimestamp() < FIRST_TIMESTAMP) {
+                return history.apply(query);
+            }
+            boolean archivedBefore = hasArchivedEvents(digests, query.shard());
+            HistoryPage page = history.apply(query).join();
+            if (archivedBefore || hasArchivedEvents(digests, query.shard())) {
+                archivedEventHandler.run();
+            }
+            return CompletableFuture.completedFuture(page);
+        };
     }
 
     /** Ends each shard at {@code maxTimestamp} or at its frontier, whichever is earlier. */
