@@ -20,7 +20,8 @@ import java.util.List;
 public final class BuyBond {
     public static void main(String[] arguments) throws IOException {
         // List every node of the site here, and the session survives the failure of any of them.
-        List<InetSocketAddress> site = List.of(new InetSocketAddress(arguments[0], Integer.parseInt(arguments[1])));
+        List<InetSocketAddress> site =
+                List.of(InetSocketAddress.createUnresolved(arguments[0], Integer.parseInt(arguments[1])));
         SessionOptions options = SessionOptions.of(arguments[3], System.getenv("MULBERRY_SECRET"));
         long price = Prices.parse(arguments[5]);
         long quantity = Long.parseLong(arguments[6]);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,10 @@ final class AccountsCommand {
                 printNote("Saved " + generated.size() + " accounts with their secrets in " + secretsFile
                         + ". If this command fails, load that file.");
             }
-            return new Administration(session).loadAccounts(accounts);
+            return new Administration(session)
+                    .loadAccounts(
+                            accounts,
+                            generated.stream().map(AccountDefinition::name).collect(Collectors.toSet()));
         }
 
         @Override
@@ -124,7 +128,14 @@ final class AccountsCommand {
 
         private List<AccountDefinition> readFile(Map<String, AccountRow> existingByName) throws IOException {
             List<AccountDefinition> accounts = ReferenceFiles.readAccounts(file, ignoredColumns);
+            Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            existingByName.keySet().forEach(name -> spellings.put(name, name));
             for (AccountDefinition account : accounts) {
+                String spelling = spellings.computeIfAbsent(account.name(), name -> name);
+                if (!existingByName.containsKey(account.name()) && !spelling.equals(account.name())) {
+                    throw new IllegalArgumentException(file + ": new account '" + account.name() + "' differs from '"
+                            + spelling + "' only in letter case");
+                }
                 AccountRow existing = existingByName.get(account.name());
                 if (existing != null && existing.role() != account.role()) {
                     throw new IllegalArgumentException(file + ": account " + account.name() + " has role "

@@ -64,10 +64,7 @@ final class FixCommand implements Callable<Integer> {
                 keyFile,
                 dataDirectory,
                 cluster.getAuthorityCertificateFile(),
-                // Unresolved, so that each reconnection finds a node that has moved to another IP address.
-                SiteSelection.getAddresses(cluster, site.getSite()).stream()
-                        .map(address -> InetSocketAddress.createUnresolved(address.getHostString(), address.getPort()))
-                        .toList(),
+                SiteSelection.getAddresses(cluster, site.getSite()),
                 Duration.ofMillis(cancelOnDisconnectMillis));
         try (FixGateway gateway = FixGateway.start(settings)) {
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"

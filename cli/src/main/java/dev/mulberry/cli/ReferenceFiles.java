@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
@@ -56,10 +55,7 @@ final class ReferenceFiles {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
         Map<String, InstrumentDefinition> instrumentsBySymbol = new LinkedHashMap<>();
-        List<String> optionalColumns = Stream.concat(
-                        Stream.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns.stream())
-                .toList();
-        CsvFile.readRows(file, List.of(SYMBOL), optionalColumns, row -> {
+        CsvFile.readRows(file, List.of(SYMBOL), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
             String symbol = row.getRequiredText(SYMBOL);
             if (!Instrument.isValidSymbol(symbol)) {
                 throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
@@ -93,17 +89,12 @@ final class ReferenceFiles {
 
     static List<AccountDefinition> readAccounts(Path file, List<String> ignoredColumns) throws IOException {
         Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
-        CsvFile.readRows(
-                file,
-                List.of(ACCOUNT, ROLE),
-                Stream.concat(Stream.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns.stream())
-                        .toList(),
-                row -> {
-                    AccountDefinition account = parseAccount(row);
-                    if (accountsByName.put(account.name(), account) != null) {
-                        throw new IllegalArgumentException("account " + account.name() + " is listed twice");
-                    }
-                });
+        CsvFile.readRows(file, List.of(ACCOUNT, ROLE), List.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns, row -> {
+            AccountDefinition account = parseAccount(row);
+            if (accountsByName.put(account.name(), account) != null) {
+                throw new IllegalArgumentException("account " + account.name() + " is listed twice");
+            }
+        });
         return requireRows(file, List.copyOf(accountsByName.values()));
     }
 

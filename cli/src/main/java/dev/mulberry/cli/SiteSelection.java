@@ -28,11 +28,14 @@ final class SiteSelection {
         return NodeId.parseSiteName(siteName.toLowerCase(Locale.ROOT));
     }
 
+    /** The addresses are unresolved, so that each reconnection finds a node that has moved to another IP address. */
     static List<InetSocketAddress> getAddresses(ClusterConfiguration cluster, int site) {
         List<InetSocketAddress> addresses = cluster.getClientAddresses(site);
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException(cluster.file() + " has no site " + NodeId.formatSiteName(site));
         }
-        return addresses;
+        return addresses.stream()
+                .map(address -> InetSocketAddress.createUnresolved(address.getHostString(), address.getPort()))
+                .toList();
     }
 }

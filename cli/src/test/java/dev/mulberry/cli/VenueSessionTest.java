@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -294,6 +295,63 @@ class VenueSessionTest {
     }
 
     @Test
+    void aStaleCheckpointDoesNotMakeAFollowerChangeAnExport() throws Exception {
+        Path export = directory.resolve("monday.csv");
+        Path rotatedFile = directory.resolve("tuesday.csv");
+        followUntilPosted(export, "", "MONDAY");
+        Files.delete(export);
+        runSuccessfully("history export " + export);
+        String expected = Files.readString(export);
+
+        followUntilPosted(rotatedFile, " --after " + export, "TUESDAY");
+
+        assertThat(export).content().isEqualTo(expected);
+        assertThat(rotatedFile).content().containsOnlyOnce("TUESDAY").doesNotContain("MONDAY");
+        assertThat(followUntilPosted(export, "", "WEDNESDAY").errors()).contains("name a new file");
+        assertThat(export).content().isEqualTo(expected);
+    }
+
+    @Test
+    void aFollowerRefusesAnotherHistoryAndAcceptsACheckpointOfFormat1() throws Exception {
+        Path file = directory.resolve("verified.csv");
+        Path checkpointFile = Path.of(file + ".token");
+        followUntilPosted(file, "", "VERIFIED1");
+        String checkpoint = Files.readString(checkpointFile);
+
+        Files.writeString(checkpointFile, checkpoint.replaceAll("(:\\p{XDigit}{16}):\\p{XDigit}{16}", "$1$1"));
+        assertThat(followUntilPosted(file, "", "VERIFIED2").errors()).contains("another cluster");
+        assertThat(followUntilPosted(directory.resolve("unverified.csv"), " --after " + file, "VERIFIED3")
+                        .errors())
+                .contains("another cluster");
+
+        Files.writeString(checkpointFile, checkpoint.replaceFirst("2(( \\S+){3}).*", "1$1"));
+        followUntilPosted(file, "", "VERIFIED4");
+        assertThat(file).content().containsOnlyOnce("VERIFIED1").containsOnlyOnce("VERIFIED4");
+    }
+
+    @Test
+    void commandsResolveHostNamesAtEachConnection() {
+        assertThat(SiteSelection.getAddresses(cluster.getConfiguration(), 0)).allMatch(InetSocketAddress::isUnresolved);
+    }
+
+    @Test
+    void anIgnoredColumnIsNotLoaded() throws IOException {
+        String header = "account,role,secret,max_quantity\ncapped,trader," + SECRET;
+        runSuccessfully("accounts load " + writeFile("capped.csv", header + ",1234"));
+
+        runSuccessfully("accounts load --ignore-column Max_Quantity " + writeFile("capped.csv", header + ",0"));
+
+        assertThat(runSuccessfully("accounts list")).containsPattern("capped +TRADER +1234");
+    }
+
+    @Test
+    void anAccountThatDiffersOnlyInCaseIsRefused() throws IOException {
+        assertFails(
+                "accounts load " + writeFile("case.csv", "account,role,secret\nBank,dealer," + SECRET),
+                "only in letter case");
+    }
+
+    @Test
     void anInstrumentsRulesAreEnforcedUntilItIsDelisted() throws IOException {
         runSuccessfully("instruments load "
                 + writeFile("rules.csv", "Symbol;Tick size;Lot size;Min quantity\nRULED;0,125;100;200"));
@@ -403,6 +461,21 @@ class VenueSessionTest {
                             .sum())
                     .toList();
         }
+    }
+
+    /** Posts a new instrument, and follows the history until {@code file} has that posting or the command fails. */
+    private static Result followUntilPosted(Path file, String options, String symbol) throws Exception {
+        runSuccessfully("instruments load " + writeFile("symbols.csv", "symbol\n" + symbol));
+        runSuccessfully("post " + symbol + " --side sell --price 1 --quantity 1" + asDealer);
+        FutureTask<Result> command =
+                new FutureTask<>(() -> runCommand("history export " + file + " --follow" + options));
+        Thread follower = Thread.startVirtualThread(command);
+        while (follower.isAlive()
+                && !(Files.exists(file) && Files.readString(file).contains(symbol))) {
+            Thread.sleep(50);
+        }
+        follower.interrupt();
+        return command.get();
     }
 
     private static Path writeFile(String name, String content) throws IOException {

@@ -4,6 +4,7 @@ import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.protocol.Prices;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,11 @@ public final class Administration {
 
     /** Creates the accounts that do not exist yet, in order. An existing account keeps its secret. */
     public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts) {
+        return loadAccounts(accounts, Set.of());
+    }
+
+    /** Also fails if an account of {@code newNames} exists with another secret, so that success means that its secret works. */
+    public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts, Set<String> newNames) {
         return loadInBatches(
                 "accounts.load",
                 ACCOUNTS_PER_COMMAND,
@@ -61,7 +67,8 @@ public final class Administration {
                                 account.role().name(),
                                 account.secret(),
                                 formatLimit(account.maxQuantity()),
-                                formatLimit(account.maxRequestsPerSecond())))
+                                formatLimit(account.maxRequestsPerSecond()),
+                                newNames.contains(account.name()) ? "new" : ""))
                         .toList());
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -32,7 +33,7 @@ public final class CsvFile {
             .asMatchPredicate();
 
     /** The normalized column names in file order, and where they were found. */
-    record Header(char separator, long lineNumber, List<String> columns) {}
+    record Header(char separator, long lineNumber, List<String> columns, List<String> ignoredColumns) {}
 
     private CsvFile() {}
 
@@ -46,7 +47,25 @@ public final class CsvFile {
     public static void readRows(
             Path file, List<String> requiredColumns, List<String> optionalColumns, Consumer<CsvRow> handler)
             throws IOException {
-        Header header = findHeader(file, requiredColumns);
+        readRows(file, requiredColumns, optionalColumns, List.of(), handler);
+    }
+
+    /** Like the other overload, and also permits {@code ignoredColumns}. Those read as absent, even if they are optional columns. */
+    public static void readRows(
+            Path file,
+            List<String> requiredColumns,
+            List<String> optionalColumns,
+            List<String> ignoredColumns,
+            Consumer<CsvRow> handler)
+            throws IOException {
+        List<String> ignoredNames =
+                ignoredColumns.stream().map(CsvFile::normalizeColumn).toList();
+        for (String column : requiredColumns) {
+            if (ignoredNames.contains(column)) {
+                throw new IllegalArgumentException("column " + column + " is required, and cannot be ignored");
+            }
+        }
+        Header header = findHeader(file, requiredColumns, ignoredNames);
         requireKnownColumns(
                 file,
                 header,
@@ -61,7 +80,7 @@ public final class CsvFile {
 
     /** Like {@link #readRows} for a file that a program wrote: it ignores other columns, and stops when {@code handler} returns false. */
     public static void scanRows(Path file, List<String> requiredColumns, Predicate<CsvRow> handler) throws IOException {
-        readRecords(file, findHeader(file, requiredColumns), handler);
+        readRecords(file, findHeader(file, requiredColumns, List.of()), handler);
     }
 
     private static void readRecords(Path file, Header header, Predicate<CsvRow> handler) throws IOException {
@@ -74,7 +93,10 @@ public final class CsvFile {
                 }
             }
         } catch (CsvParseException e) {
-            throw new IllegalArgumentException(file + " is not valid CSV: " + e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    file + " is not valid CSV: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
         }
     }
 
@@ -97,7 +119,8 @@ public final class CsvFile {
                                         .equals(header.columns().get(index))));
     }
 
-    private static Header findHeader(Path file, List<String> requiredColumns) throws IOException {
+    private static Header findHeader(Path file, List<String> requiredColumns, List<String> ignoredColumns)
+            throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException(file + " does not exist or is not a regular file");
         }
@@ -115,7 +138,7 @@ public final class CsvFile {
                             .toList();
                     if (missing.isEmpty()) {
                         requireDistinctColumns(file, columns);
-                        return new Header(separator, record.getStartingLineNumber(), columns);
+                        return new Header(separator, record.getStartingLineNumber(), columns, ignoredColumns);
                     }
                     if (missing.size() < fewestMissing.size()) {
                         fewestMissing = missing;
@@ -131,7 +154,9 @@ public final class CsvFile {
 
     private static void requireKnownColumns(Path file, Header header, List<String> knownColumns) {
         List<String> unknownColumns = header.columns().stream()
-                .filter(column -> !column.isEmpty() && !knownColumns.contains(column))
+                .filter(column -> !column.isEmpty()
+                        && !knownColumns.contains(column)
+                        && !header.ignoredColumns().contains(column))
                 .toList();
         if (!unknownColumns.isEmpty()) {
             throw new IllegalArgumentException(formatError(
@@ -163,6 +188,7 @@ public final class CsvFile {
         return CsvReader.builder()
                 .fieldSeparator(separator)
                 .detectBomHeader(true)
+                .allowUnclosedQuote(false)
                 .trimWhitespacesAroundQuotes(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)

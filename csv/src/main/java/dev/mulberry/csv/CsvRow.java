@@ -35,7 +35,8 @@ public final class CsvRow {
 
     /** Returns the value without surrounding white space, or the empty string if the row or file lacks the column. */
     public String getText(String column) {
-        int index = header.columns().indexOf(column);
+        int index =
+                header.ignoredColumns().contains(column) ? -1 : header.columns().indexOf(column);
         return index < 0 || index >= fields.size() ? "" : stripField(fields.get(index));
     }
 

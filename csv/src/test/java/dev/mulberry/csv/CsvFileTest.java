@@ -44,6 +44,13 @@ class CsvFileTest {
     }
 
     @Test
+    void refusesAnUnclosedQuoteThatWouldHideTheLaterRows() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readRows("lot_size,price,note\n1,2,\"open\n3,4,\n".getBytes(StandardCharsets.UTF_8)))
+                .withMessageContainingAll("quote", "line 2");
+    }
+
+    @Test
     void readsUtf16WithAByteOrderMark() throws IOException {
         assertThat(readRows("lot_size\tprice\n10\t1.5\n".getBytes(StandardCharsets.UTF_16)))
                 .containsExactly("10 at 1.5");

@@ -52,7 +52,7 @@ final class AccountCommands {
                 rows -> CompletableFuture.completedFuture(listAccounts(node.getReferenceData(), rows.getFirst())));
     }
 
-    /** Rows are name, role, secret and the two limits. A reloaded file must not revive a rotated secret, so it is kept. */
+    /** Rows are name, role, secret, the two limits, and "new" if the secret must take effect. A reloaded file must not revive a rotated secret, so it is kept. */
     private static String loadAccounts(List<Arguments> rows, ChangeSet changes) {
         ReferenceData data = changes.getData();
         Map<String, Account> accountsByName = new LinkedHashMap<>();
@@ -66,6 +66,10 @@ final class AccountCommands {
             } else if (account.role() != role) {
                 throw new CommandException(
                         "account " + name + " has role " + account.role() + ", which cannot change to " + role);
+            } else if (row.getText(5).equals("new") && !account.secretHash().matchesSecret(row.getText(2))) {
+                throw new CommandException(
+                        "account " + name
+                                + " was created meanwhile with another secret, so the one just generated does not work; use the secrets file of the earlier load");
             }
             if (accountsByName.put(name, applyLimits(account, row, 3)) != null) {
                 throw new CommandException("account " + name + " is listed twice");
