@@ -47,6 +47,11 @@ final class SiteCommand {
             return readLinks(session).sites().get(getTarget()).incarnation();
         }
 
+        /** Is called whenever the shards have taken another {@link #TIMEOUT}. Throws to end the wait. */
+        void onTimeout(String progress) {
+            throw new IllegalStateException("after " + TIMEOUT.toSeconds() + " s, " + progress);
+        }
+
         /** Waits until every shard of both other sites reports a link to the target that meets {@code isComplete}. */
         final SiteLinkReport waitForShards(Session session, Predicate<SiteLinkStatus> isComplete)
                 throws InterruptedException {
@@ -58,9 +63,10 @@ final class SiteCommand {
                     return report;
                 }
                 if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-                    throw new IllegalStateException("only " + completeCount + " of " + report.shardCount()
-                            + " shards completed the order in " + TIMEOUT.toSeconds()
-                            + " s. It stays in force and needs both other sites: see `mulberry status`");
+                    onTimeout(
+                            "only " + completeCount + " of " + report.shardCount()
+                                    + " shards have completed the order. It stays in force and needs both other sites: see `mulberry status`");
+                    startNanos = System.nanoTime();
                 }
                 Thread.sleep(POLL_INTERVAL);
             }
@@ -73,6 +79,12 @@ final class SiteCommand {
     static final class RetireCommand extends TargetCommand {
         @Option(names = "--force", description = "Retire the site although it is healthy.")
         private boolean force;
+
+        /** Both survivors have accepted the order, so an exit code of 1 would wrongly say that the site is not retired. */
+        @Override
+        void onTimeout(String progress) {
+            printNote("Still waiting: " + progress);
+        }
 
         @Override
         int runSession(Session session) throws InterruptedException {
@@ -90,9 +102,16 @@ final class SiteCommand {
 
     @Command(name = "join", description = "Admit a replacement for a retired site. It starts with no quota.")
     static final class JoinCommand extends TargetCommand {
+
         @Override
         int runSession(Session session) throws InterruptedException {
-            if (readLinks(session).links().stream()
+            SiteLinkReport report = readLinks(session);
+            if (getTarget() < report.sites().size() && report.isRetirementIncomplete(getTarget())) {
+                throw new IllegalStateException(
+                        "the logs of site " + NodeId.formatSiteName(getTarget())
+                                + " are not closed, so its data directories may hold the only copy of confirmed fills. See `mulberry status`");
+            }
+            if (report.links().stream()
                     .anyMatch(link ->
                             link.localSite() == getTarget() && link.condition() == Condition.LOCAL_SITE_RETIRED)) {
                 throw new IllegalStateException("nodes of the retired site " + NodeId.formatSiteName(getTarget())

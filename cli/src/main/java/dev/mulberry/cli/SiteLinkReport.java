@@ -44,13 +44,20 @@ record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<Si
                 .count();
     }
 
-    /** Returns whether every shard reports on {@code site}, and every site that is not retired finds it healthy. */
+    /** Returns whether, in every shard, another site finds {@code site} healthy. A contrary report may be the reporter's own fault. */
     boolean isHealthy(int site) {
-        List<SiteLinkStatus> reports = links.stream()
-                .filter(link -> link.site() == site && link.condition() != Condition.LOCAL_SITE_RETIRED)
-                .toList();
-        return reports.stream().allMatch(link -> link.condition() == Condition.HEALTHY)
-                && reports.stream().map(SiteLinkStatus::shardId).distinct().count() == shardCount;
+        return links.stream()
+                        .filter(link -> link.site() == site && link.condition() == Condition.HEALTHY)
+                        .map(SiteLinkStatus::shardId)
+                        .distinct()
+                        .count()
+                == shardCount;
+    }
+
+    /** Returns whether {@code site} is retired, and the survivors may still lack some of its confirmed events. */
+    boolean isRetirementIncomplete(int site) {
+        ClusterStatus.SiteRow row = sites.get(site);
+        return row.retired() && !SiteLinkStatus.areLogsClosed(links, shardCount, site, row.incarnation());
     }
 
     /** Returns one row for each pair of sites, with the worst of its shards' states and the sum of their quantities. */

@@ -30,6 +30,11 @@ public final class ControlJson {
         }
     }
 
+    /** Converts a value that was decoded without its type. */
+    static <T> T convertValue(Object value, Class<T> type) {
+        return MAPPER.convertValue(value, type);
+    }
+
     public static <T> T decodeValue(String json, Class<T> type) {
         try {
             return MAPPER.readValue(json, type);

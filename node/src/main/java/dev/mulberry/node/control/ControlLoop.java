@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
@@ -94,6 +95,9 @@ public final class ControlLoop implements Loop {
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
+        RetirementCoordinator retirements = new RetirementCoordinator(node, loop, this, state, writer, status);
+        retirements.registerCommands(server);
+        addService(retirements);
     }
 
     public void addService(LoopService service) {
@@ -132,8 +136,18 @@ public final class ControlLoop implements Loop {
 
     /** Runs a {@code NODE} command on {@code nodeId}, and returns a future for its JSON result. */
     public CompletableFuture<String> callNode(int nodeId, Duration timeout, String command, String... arguments) {
+        return callCommand(() -> nodeId, timeout, command, arguments);
+    }
+
+    /** Runs a {@code SITE_LEADER} command at {@code site}, and returns a future for its JSON result. */
+    CompletableFuture<String> callSiteLeader(int site, Duration timeout, String command, String... arguments) {
+        return callCommand(() -> exchange.getLeaderId(site), timeout, command, arguments);
+    }
+
+    private CompletableFuture<String> callCommand(
+            IntSupplier target, Duration timeout, String command, String... arguments) {
         return relay.callCommand(
-                        () -> nodeId,
+                        target,
                         new Invocation(
                                 loop.getRandom().nextLong(),
                                 Invocation.NO_OPERATOR,

@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
 import dev.mulberry.node.reference.SiteState;
+import dev.mulberry.node.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,12 @@ final class SiteDiagnosis {
     private final int shardCount;
     private final List<NodeStatus> nodes;
     private final List<String> unreachableNodes;
+    private final SiteLinkSurvey survey;
 
     SiteDiagnosis(String site, int shardCount, List<NodeStatus> allNodes, List<String> allUnreachableNodes) {
         this.site = site;
         this.shardCount = shardCount;
+        this.survey = new SiteLinkSurvey(shardCount, allNodes);
         this.nodes =
                 allNodes.stream().filter(node -> node.node().startsWith(site)).toList();
         this.unreachableNodes = allUnreachableNodes.stream()
@@ -38,9 +41,20 @@ final class SiteDiagnosis {
     }
 
     List<String> listProblems(SiteState state) {
+        if (state.retired() && !survey.areLogsClosed(NodeId.parseSiteName(site), state.incarnation())) {
+            return List.of(
+                    "Site " + site
+                            + " is retired, but the other sites have not closed its logs. Keep its data directories: they may hold the only copy of confirmed fills.");
+        }
         if (state.retired()) {
             return List.of("Site " + site + " is retired. To replace it, run `mulberry site join " + site
                     + "` and start its nodes on new data directories.");
+        }
+        if (nodes.isEmpty()
+                && survey.findRetirementObstacle(NodeId.parseSiteName(site)).isPresent()) {
+            return List.of(
+                    "Site " + site
+                            + " does not answer, so its share of quota is stranded. Restore it: it cannot be retired until both other sites can log events.");
         }
         if (nodes.isEmpty()) {
             return List.of("Site " + site

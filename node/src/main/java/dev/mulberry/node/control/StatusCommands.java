@@ -24,12 +24,14 @@ final class StatusCommands {
     private static final String NODE_STATUS_COMMAND = "node.status";
     private static final Duration NODE_TIMEOUT = Duration.ofMillis(1500);
 
+    private final ControlLoop control;
     private final NodeContext node;
     private final ReplicaStatusTable statuses;
     private final Map<String, Supplier<?>> sectionsByName = new TreeMap<>();
     private final List<Supplier<List<String>>> problemSources = new ArrayList<>();
 
     StatusCommands(ControlLoop control, NodeContext node, ReplicaStatusTable statuses) {
+        this.control = control;
         this.node = node;
         this.statuses = statuses;
         control.registerCommand(
@@ -49,6 +51,19 @@ final class StatusCommands {
 
     void addProblemSource(Supplier<List<String>> source) {
         problemSources.add(source);
+    }
+
+    /** Returns a future for the links of those of {@code nodeIds} that answer. */
+    CompletableFuture<SiteLinkSurvey> surveyLinks(List<Integer> nodeIds) {
+        return control.callNodes(nodeIds, NODE_TIMEOUT, NODE_STATUS_COMMAND)
+                .thenApply(results ->
+                        new SiteLinkSurvey(node.getTopology().getShardCount(), decodeStatuses(results.values())));
+    }
+
+    private static List<NodeStatus> decodeStatuses(Collection<String> nodeJson) {
+        return nodeJson.stream()
+                .map(json -> ControlJson.decodeValue(json, NodeStatus.class))
+                .toList();
     }
 
     private NodeStatus describeNode() {
@@ -72,9 +87,7 @@ final class StatusCommands {
     private ClusterStatus describeCluster(Collection<String> nodeJson, List<String> unreachableNodes) {
         ReferenceData data = node.getReferenceData();
         int shardCount = node.getTopology().getShardCount();
-        List<NodeStatus> nodes = nodeJson.stream()
-                .map(json -> ControlJson.decodeValue(json, NodeStatus.class))
-                .toList();
+        List<NodeStatus> nodes = decodeStatuses(nodeJson);
         List<ClusterStatus.SiteRow> sites = new ArrayList<>();
         List<String> problems = new ArrayList<>();
         for (int site = 0; site < data.getSiteCount(); site++) {

@@ -37,10 +37,6 @@ final class VenueCommands {
                 (rows, changes) -> closeVenue(rows.getFirst().getText(0), changes, node));
         control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
         control.registerEdit(
-                "site.retire",
-                Scope.SITE_LEADER,
-                (rows, changes) -> retireSite(parseOtherSite(rows.getFirst(), node), changes));
-        control.registerEdit(
                 "site.join",
                 Scope.SITE_LEADER,
                 (rows, changes) -> joinSite(parseOtherSite(rows.getFirst(), node), changes));
@@ -106,19 +102,6 @@ final class VenueCommands {
         return "applied " + policy;
     }
 
-    private static String retireSite(int site, ChangeSet changes) {
-        ReferenceData data = changes.getData();
-        for (int other = 0; other < data.getSiteCount(); other++) {
-            if (other != site && data.getSiteState(other).retired()) {
-                throw new CommandException("site " + NodeId.formatSiteName(other)
-                        + " is retired; join its replacement before retiring another");
-            }
-        }
-        int incarnation = data.getSiteState(site).incarnation();
-        changes.setSiteState(site, new SiteState(incarnation, true));
-        return "retired incarnation " + incarnation + " of site " + NodeId.formatSiteName(site);
-    }
-
     private static String joinSite(int site, ChangeSet changes) {
         SiteState current = changes.getData().getSiteState(site);
         if (current.equals(SiteState.INITIAL)) {
@@ -134,7 +117,7 @@ final class VenueCommands {
         return "site " + NodeId.formatSiteName(site) + " joins as incarnation " + incarnation;
     }
 
-    private static int parseOtherSite(Arguments arguments, NodeContext node) {
+    static int parseOtherSite(Arguments arguments, NodeContext node) {
         int site = arguments.getSite(0);
         if (site >= node.getTopology().getSiteCount()) {
             throw new CommandException("the cluster has no site " + NodeId.formatSiteName(site));

@@ -25,6 +25,18 @@ public record SiteLinkStatus(
         long strandedQuantity,
         List<Long> cutoffIndexes) {
 
+    /** Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its cut-off. */
+    public static boolean areLogsClosed(List<SiteLinkStatus> links, int shardCount, int site, int incarnation) {
+        return links.stream()
+                        .filter(link -> link.site == site
+                                && link.condition().isLocalLogValid()
+                                && link.cutoffIndexes.size() > incarnation)
+                        .map(SiteLinkStatus::shardId)
+                        .distinct()
+                        .count()
+                == shardCount;
+    }
+
     /** How events travel between the two sites. */
     public enum Route {
         DIRECT,
@@ -49,6 +61,11 @@ public record SiteLinkStatus(
         /** Another site holds events of the local site that the local site lacks. The local site must be retired. */
         LOCAL_SITE_ROLLED_BACK,
         /** The other sites have retired the local site. */
-        LOCAL_SITE_RETIRED
+        LOCAL_SITE_RETIRED;
+
+        /** Returns false if the local site is rolled back or retired. It then logs nothing, and its view of others counts for nothing. */
+        public boolean isLocalLogValid() {
+            return this != LOCAL_SITE_ROLLED_BACK && this != LOCAL_SITE_RETIRED;
+        }
     }
 }

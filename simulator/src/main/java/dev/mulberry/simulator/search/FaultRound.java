@@ -40,12 +40,25 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         faults.start();
         simulation.runFor(phaseDuration);
         if (siteLoss != null) {
-            siteLoss.loseSite();
+            retireSite(siteLoss, diskFaults);
         }
         simulation.runFor(phaseDuration);
         faults.stop();
         workload.stop();
         simulation.healAndVerify();
+    }
+
+    private void retireSite(SiteLoss siteLoss, DiskFaults diskFaults) {
+        int choice = choices.getRandom().nextInt(6);
+        if (choice == 0) {
+            new RetirementFaults(simulation, choices).sendOppositeCommands();
+            diskFaults.discardBackups();
+            return;
+        }
+        if (choice == 1) {
+            new RetirementFaults(simulation, choices).sendFailingCommands();
+        }
+        siteLoss.loseSite();
     }
 
     private Fault sendBurst() {

@@ -128,7 +128,8 @@ class SiteReplacementScenarioTest extends Scenario {
                 Links.between("a", "b").and(message -> Address.getRole(message.destination()) == LoopRole.SHARD));
         runCommand("a", "site.join", "c");
         simulation.declareSiteLost("b");
-        runCommand("a", "site.retire", "b");
+        var _ = simulation.getOperator("a").retireSite("b");
+        runForMillis(3000);
         shardCut.heal();
 
         Report fill = simulation.awaitOutcome(trader.buy(1)).getReports().getLast();

@@ -1,0 +1,42 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shipping.SiteLinkStatus;
+import dev.mulberry.node.shipping.SiteLinkTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the shard leaders of {@code nodes} report about their links to the other sites. */
+record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
+    /** Returns the reason why the other two sites cannot close the logs of {@code target} now, if there is one. */
+    Optional<String> findRetirementObstacle(int target) {
+        return findVoteObstacle(Sites.getFirstPeer(target)).or(() -> findVoteObstacle(Sites.getSecondPeer(target)));
+    }
+
+    boolean areLogsClosed(int site, int incarnation) {
+        return SiteLinkStatus.areLogsClosed(
+                nodes.stream().flatMap(SiteLinkSurvey::streamLinks).toList(), shardCount, site, incarnation);
+    }
+
+    private Optional<String> findVoteObstacle(int voter) {
+        long votingShardCount = nodes.stream()
+                .filter(node -> node.clock().mayStamp())
+                .flatMap(SiteLinkSurvey::streamLinks)
+                .filter(link -> link.localSite() == voter && link.condition().isLocalLogValid())
+                .map(SiteLinkStatus::shardId)
+                .distinct()
+                .count();
+        return votingShardCount == shardCount
+                ? Optional.empty()
+                : Optional.of("site " + NodeId.formatSiteName(voter) + " cannot vote on "
+                        + (shardCount - votingShardCount) + " of " + shardCount
+                        + " shards: it is unreachable or rolled back, or has no leader or valid clock");
+    }
+
+    private static Stream<SiteLinkStatus> streamLinks(NodeStatus node) {
+        return Stream.of(ControlJson.convertValue(
+                node.sections().getOrDefault(SiteLinkTable.STATUS_SECTION, List.of()), SiteLinkStatus[].class));
+    }
+}
