@@ -98,7 +98,10 @@ public final class MulberryClient implements AutoCloseable {
         RequestTracker tracker = new RequestTracker(listener);
         SessionDriver driver = loop.openSession(siteAddresses, options, tracker);
         Session session = new Session(driver, tracker, directory);
-        return driver.getCore().getStreamStart().getCompletionOrTimeout().thenApply(unused -> session);
+        return driver.getCore()
+                .getStreamStart()
+                .getCompletionOrTimeout()
+                .thenApply(unused -> session.recordStartClockId());
     }
 
     /** Asks every node for the shards that it leads, for {@link SessionOptions#withLeaderRoute}. The routes cover each

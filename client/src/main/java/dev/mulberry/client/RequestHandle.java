@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
@@ -25,6 +26,8 @@ public final class RequestHandle {
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> confirmation = new CompletableFuture<>();
     private @Nullable Outcome finalOutcome;
+    private @Nullable Report completingReport;
+    private long filledQuantity;
     private int unconfirmedFillCount;
 
     RequestHandle(Request request) {
@@ -64,19 +67,30 @@ public final class RequestHandle {
         return confirmation;
     }
 
-    /** Records {@code report} and returns whether it completed the outcome. */
+    boolean hasReport(Report report) {
+        int index = findInsertionIndex(report);
+        return index > 0 && reports.get(index - 1).equals(report);
+    }
+
+    /** Records {@code report} and returns whether it completed the outcome. A resent order's reports can arrive in any order. */
     boolean onReport(Report report) {
-        reports.add(report);
+        boolean isOrder = request instanceof Order;
+        reports.add(isOrder ? findInsertionIndex(report) : reports.size(), report);
         if (report.isFill()) {
             unconfirmedFillCount++;
+            filledQuantity += report.quantity();
         }
-        boolean complete = report.terminal() || report.type() == ReportType.RESTING;
-        if (complete) {
-            completeOutcome(report.type(), report.reason(), "");
+        if (report.terminal() || (report.type() == ReportType.RESTING && completingReport == null)) {
+            completingReport = report;
+        }
+        boolean hasAllFills =
+                !isOrder || filledQuantity >= reports.get(reports.size() - 1).filledQuantity();
+        if (completingReport != null && hasAllFills) {
+            completeOutcome(completingReport.type(), completingReport.reason(), "");
         } else if (!firstAnswer.isDone()) {
             firstAnswer.complete(new Outcome(request, report.type(), report.reason(), "", List.copyOf(reports)));
         }
-        return complete;
+        return finalOutcome != null;
     }
 
     void completeOutcome(ReportType type, Reason reason, String detail) {
@@ -96,6 +110,14 @@ public final class RequestHandle {
         firstAnswer.completeExceptionally(cause);
         outcome.completeExceptionally(cause);
         confirmation.completeExceptionally(cause);
+    }
+
+    private int findInsertionIndex(Report report) {
+        int index = reports.size();
+        while (index > 0 && reports.get(index - 1).timestamp() > report.timestamp()) {
+            index--;
+        }
+        return index;
     }
 
     private void completeIfConfirmed() {

@@ -1,41 +1,142 @@
 package dev.mulberry.client;
 
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
- * Generates a session's request ids from the wall clock in microseconds. An amend just below the id of an applied one is stale,
- * and another process of the account may have a faster clock. So the clock gets an offset that keeps it ahead of the ids in
- * the account's reports. Thread-safe.
+ * Generates the request ids of one account in this process, from the wall clock in microseconds. Thread-safe.
+ *
+ * <p>Other processes of the account read the same clock. Each therefore uses the ids of one <em>slot</em>, which is a residue modulo
+ * {@link #SLOT_COUNT}, and moves to a free one when a report shows an id in its slot that it did not generate.
+ *
+ * <p>An amend just below the id of an applied one is stale, and another process may have a faster clock. So ids also stay above
+ * those in the account's reports.
  */
 final class RequestIds {
+    private static final int SLOT_COUNT = 64;
+
     /** An id further ahead is not from a clock. Following it would leave the ids of a restarted process behind. */
     private static final long MAX_LEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    /** Keeps two processes that follow the same report from drawing the same id. */
-    private static final long MAX_JITTER_MICROS = 100;
+    /** A process whose rate has taken its ids this far ahead of the clock uses the free slots too. */
+    private static final long MAX_BURST_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
-    /** Shared, so that two sessions of one account in this process never draw the same id. */
-    private static final AtomicLong LAST_ID = new AtomicLong();
+    /** A slot is free if no other process has used an id in it that is this close to the clock. */
+    private static final long SLOT_TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-    private volatile long offsetMicros;
+    /** Exceeds the usual delay of a report, also from another site. */
+    private static final long RETENTION_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    long generateId() {
-        return LAST_ID.accumulateAndGet(readClockMicros() + offsetMicros, (last, now) -> Math.max(last + 1, now));
+    private static final Map<Integer, RequestIds> INSTANCES_BY_ACCOUNT_ID = new ConcurrentHashMap<>();
+
+    private final LongSupplier microsClock;
+    private final RandomGenerator random;
+    private final long[] highestForeignIdsBySlot = new long[SLOT_COUNT];
+    private long highestFollowedId;
+    private int slot;
+    private long lastId;
+
+    /** What {@link #lastId} would be without the ids of other processes, which may themselves follow this one's. */
+    private long burstEndMicros;
+
+    /** The generated ids above {@link #highestEvictedId}, in ascending order. */
+    private long[] recentIds = new long[16];
+
+    private int recentIdCount;
+    private long highestEvictedId;
+
+    /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
+    private final long minClockId;
+
+    RequestIds(LongSupplier microsClock, RandomGenerator random) {
+        this.microsClock = microsClock;
+        this.random = random;
+        slot = random.nextInt(SLOT_COUNT);
+        minClockId = microsClock.getAsLong() - SLOT_TIMEOUT_MICROS;
     }
 
-    /** Only the session's event loop calls it. */
+    static RequestIds getForAccount(int accountId) {
+        return INSTANCES_BY_ACCOUNT_ID.computeIfAbsent(
+                accountId,
+                unused -> new RequestIds(
+                        RequestIds::readClockMicros, new SplittableRandom(new SecureRandom().nextLong())));
+    }
+
+    /** Returns an id that is at least as high as all generated so far, and below all later ones. */
+    synchronized long getBoundaryId() {
+        lastId = Math.max(lastId, microsClock.getAsLong());
+        return lastId;
+    }
+
+    synchronized long generateId() {
+        long nowMicros = microsClock.getAsLong();
+        boolean usesFreeSlots = burstEndMicros - nowMicros > MAX_BURST_MICROS;
+        long previousId = Math.max(lastId, Math.max(nowMicros, highestFollowedId));
+        lastId = previousId + 1;
+        while (getSlot(lastId) != slot
+                && !(usesFreeSlots && highestForeignIdsBySlot[getSlot(lastId)] < nowMicros - SLOT_TIMEOUT_MICROS)) {
+            lastId++;
+        }
+        burstEndMicros = Math.max(burstEndMicros, nowMicros) + lastId - previousId;
+        if (recentIdCount == recentIds.length) {
+            evictIdsBelow(nowMicros - RETENTION_MICROS);
+        }
+        recentIds[recentIdCount++] = lastId;
+        return lastId;
+    }
+
     void recordReportedId(long requestId) {
-        // These two tests spare nearly every report the precise clock, which allocates.
-        if (requestId > LAST_ID.get() && requestId >= TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())) {
-            long leadMicros = requestId - readClockMicros();
-            if (leadMicros >= offsetMicros && leadMicros < MAX_LEAD_MICROS) {
-                offsetMicros = leadMicros + ThreadLocalRandom.current().nextLong(1, MAX_JITTER_MICROS);
+        if (requestId >= minClockId) {
+            recordIfForeign(requestId);
+        }
+    }
+
+    private synchronized void recordIfForeign(long requestId) {
+        if (requestId <= highestEvictedId || Arrays.binarySearch(recentIds, 0, recentIdCount, requestId) >= 0) {
+            return;
+        }
+        long leadMicros = requestId - microsClock.getAsLong();
+        if (leadMicros < MAX_LEAD_MICROS) {
+            highestFollowedId = Math.max(highestFollowedId, requestId);
+        }
+        if (leadMicros < SLOT_TIMEOUT_MICROS && requestId > highestForeignIdsBySlot[getSlot(requestId)]) {
+            highestForeignIdsBySlot[getSlot(requestId)] = requestId;
+            if (getSlot(requestId) == slot) {
+                moveToLeastRecentlyUsedSlot();
             }
         }
+    }
+
+    /** Chooses among a random quarter of the slots, because the other process may move at the same time. */
+    private void moveToLeastRecentlyUsedSlot() {
+        int firstCandidate = random.nextInt(SLOT_COUNT);
+        for (int offset = 0; offset < SLOT_COUNT / 4; offset++) {
+            int candidate = (firstCandidate + offset) % SLOT_COUNT;
+            if (highestForeignIdsBySlot[candidate] < highestForeignIdsBySlot[slot]) {
+                slot = candidate;
+            }
+        }
+    }
+
+    private void evictIdsBelow(long minId) {
+        int evictedCount = 0;
+        while (evictedCount < recentIdCount && recentIds[evictedCount] < minId) {
+            highestEvictedId = recentIds[evictedCount++];
+        }
+        recentIdCount -= evictedCount;
+        recentIds = Arrays.copyOfRange(recentIds, evictedCount, evictedCount + 2 * recentIdCount + 16);
+    }
+
+    private static int getSlot(long requestId) {
+        return (int) (requestId % SLOT_COUNT);
     }
 
     private static long readClockMicros() {

@@ -2,12 +2,11 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
-import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
-import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.ReportMatcher;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.LogPosition;
@@ -32,14 +31,14 @@ final class RequestTracker implements SessionListener {
     private record UnconfirmedFill(long position, RequestHandle handle) {}
 
     private final SessionListener delegate;
-    private final RequestIds requestIds = new RequestIds();
     private final Long2ObjectHashMap<RequestHandle> handlesById = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Queue<UnconfirmedFill>> fillsByLog = new Long2ObjectHashMap<>();
     private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
     private volatile @Nullable LogonDetails logon;
+    private volatile @Nullable RequestIds requestIds;
 
     RequestTracker(SessionListener delegate) {
-        this.delegate = delegate;
+        this.delegate = new GuardedListener(delegate);
     }
 
     LogonDetails getLogon() {
@@ -47,7 +46,7 @@ final class RequestTracker implements SessionListener {
     }
 
     RequestIds getRequestIds() {
-        return requestIds;
+        return Objects.requireNonNull(requestIds);
     }
 
     /** Returns a future for the next logon, which fails if the session closes first. */
@@ -91,21 +90,16 @@ final class RequestTracker implements SessionListener {
     @Override
     public void onEncodedReport(ExecutionReportDecoder report) {
         if (report.accountId() == getLogon().accountId()) {
-            requestIds.recordReportedId(report.requestId());
+            getRequestIds().recordReportedId(report.requestId());
         }
-        try {
-            delegate.onEncodedReport(report);
-        } finally {
-            if (handlesById.containsKey(report.requestId()) || handlesById.containsKey(report.targetRequestId())) {
-                updateHandles(Report.copyOf(report));
-            }
-        }
+        delegate.onEncodedReport(report);
+        updateHandles(report);
     }
 
     @Override
-    public void onRepeatedAnswer(Report report) {
+    public void onEncodedRepeatedAnswer(ExecutionReportDecoder report) {
         updateHandles(report);
-        delegate.onRepeatedAnswer(report);
+        delegate.onEncodedRepeatedAnswer(report);
     }
 
     @Override
@@ -168,6 +162,7 @@ final class RequestTracker implements SessionListener {
 
     @Override
     public void onConnected(LogonDetails newLogon) {
+        requestIds = RequestIds.getForAccount(newLogon.accountId());
         logon = newLogon;
         CompletableFuture<LogonDetails> completed = nextLogon;
         nextLogon = new CompletableFuture<>();
@@ -191,25 +186,23 @@ final class RequestTracker implements SessionListener {
         delegate.onClosed(cause);
     }
 
-    private void updateHandles(Report report) {
-        RequestHandle target = handlesById.get(report.targetRequestId());
-        if (target != null
-                && report.type() == ReportType.CANCELLED
-                && report.reason() == Reason.NONE
-                && target.getRequest() instanceof Order
-                && target.getFirstAnswer().isDone()) {
+    private void updateHandles(ExecutionReportDecoder report) {
+        if (report.reportType() == ReportType.CANCELLED) {
             // One report ends both a waiting order and its cancel.
             updateHandle(report.targetRequestId(), report);
         }
         updateHandle(report.requestId(), report);
     }
 
-    private void updateHandle(long requestId, Report report) {
+    private void updateHandle(long requestId, ExecutionReportDecoder encodedReport) {
         RequestHandle handle = handlesById.get(requestId);
         if (handle == null
-                || report.maker()
-                || handle.getRequest() instanceof MassCancel
-                || !handle.getRequest().coversInstrument(report.instrumentId())) {
+                || !ReportMatcher.answersRequest(
+                        encodedReport, handle.getRequest(), getLogon().getSite())) {
+            return;
+        }
+        Report report = Report.copyOf(encodedReport);
+        if (handle.hasReport(report)) {
             return;
         }
         if (report.isFill()) {

@@ -72,8 +72,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns an id above all earlier ones. It follows the wall clock in microseconds, so ids also rise across restarts.
+     * Returns an id above all earlier ones of the account. It follows the wall clock in microseconds, so ids also rise across restarts.
      * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
+     * Processes of one account avoid each other's ids, once they have received each other's reports.
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.
      */
     public long nextRequestId() {
@@ -163,7 +164,11 @@ public final class Session implements AutoCloseable {
      */
     public CompletableFuture<Void> subscribeToBook(
             Instrument instrument, int depth, Duration updateInterval, Consumer<Book> consumer) {
-        return sendQuery(Queries.subscribeToBook(instrument, depth, updateInterval, consumer));
+        return sendQuery(Queries.subscribeToBook(
+                instrument,
+                depth,
+                updateInterval,
+                book -> GuardedListener.runCallback("book consumer", () -> consumer.accept(book))));
     }
 
     /** Reads where the quantity of each posting is. A dealer sees its own postings, an operator all. */
@@ -269,6 +274,13 @@ public final class Session implements AutoCloseable {
         if (!driver.getExecutor().isShutdown()) {
             driver.enqueueTask(driver.getCore()::close);
         }
+    }
+
+    /** Tells the core which ids precede this session. Call it before the application can generate one. */
+    Session recordStartClockId() {
+        long boundaryId = tracker.getRequestIds().getBoundaryId();
+        driver.enqueueTask(() -> driver.getCore().setStartClockId(boundaryId));
+        return this;
     }
 
     private CompletableFuture<Instrument> fetchInstrument(String symbol, int instrumentId) {

@@ -9,50 +9,19 @@ import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.ExecutionReportDecoder;
-import dev.mulberry.protocol.ExecutionReportEncoder;
-import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogClosedEncoder;
-import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.ReportType;
-import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
-class MulberryClientTest {
-    private static final Instrument BOND = new Instrument(0, "BOND", 0);
-
-    private X509Bundle authority;
-    private MulberryClient client;
-    private FakeGateway gateway;
-
-    @BeforeEach
-    void createClient(@TempDir Path directory) throws Exception {
-        authority = createAuthority();
-        client = MulberryClient.create(Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM()));
-    }
-
-    @AfterEach
-    void closeClient() throws IOException {
-        client.close();
-        gateway.close();
-    }
-
+class MulberryClientTest extends ClientFixture {
     @Test
     void sendsNoSecretToANodeOfAnotherAuthority() throws Exception {
         assertCertificateRefused(issueCertificate(createAuthority(), "localhost"));
@@ -172,41 +141,11 @@ class MulberryClientTest {
         assertThat(answeredIds).hasSize(orderCount).hasSameSizeAs(Set.copyOf(answeredIds));
     }
 
-    private Session connect(SessionListener listener, BiConsumer<OrderDecoder, FrameWriter> orderScript)
-            throws Exception {
-        gateway = new FakeGateway(issueCertificate(authority, "localhost"), orderScript);
-        return client.connect(gateway.getAddresses(), SessionOptions.of("trader-1", "secret"), listener)
-                .get();
-    }
-
     private void assertCertificateRefused(X509Bundle certificate) throws Exception {
         gateway = new FakeGateway(certificate, (order, writer) -> {});
 
         assertThatThrownBy(client.connect(gateway.getAddresses(), SessionOptions.of("trader-1", "secret"))::get)
                 .hasMessageContaining("is not trusted");
         assertThat(gateway.getLogonCount()).isZero();
-    }
-
-    private static void writeReport(
-            FrameWriter writer, long requestId, long position, ReportType type, boolean terminal) {
-        ExecutionReportEncoder report = writer.beginFrame(new ExecutionReportEncoder());
-        report.requestId(requestId)
-                .position(position)
-                .reportType(type)
-                .quantity(5)
-                .flags()
-                .terminal(terminal);
-        writer.endFrame(report);
-    }
-
-    private static X509Bundle createAuthority() throws Exception {
-        return new CertificateBuilder()
-                .subject("CN=authority")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-    }
-
-    private static X509Bundle issueCertificate(X509Bundle issuer, String host) throws Exception {
-        return new CertificateBuilder().subject("CN=a1").addSanDnsName(host).buildIssuedBy(issuer);
     }
 }

@@ -123,6 +123,7 @@ final class CancelRelay {
         if (unsentCancels.stream().anyMatch(MassCancel.class::isInstance)) {
             openSession.getRequests().addRemoteRequests(requests);
         }
+        unsentCancels.forEach(requests::onCancelCopied);
         unsentCancels.forEach(openSession::sendRequest);
         unsentCancels.clear();
     }

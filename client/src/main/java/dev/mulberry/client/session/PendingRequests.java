@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An unlogged rejection covers only the copy that it answers. Once a copy has been lost with its connection, a
  * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
+ * The same holds for a request that the application may have sent before.
  */
 final class PendingRequests {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -49,8 +50,15 @@ final class PendingRequests {
         /** The listener has heard that this site accepted an earlier copy. */
         boolean acceptanceReported;
 
-        /** Timestamp of the last repeated answer delivered, or 0. */
-        long repeatedThroughTimestamp;
+        /** Null until a report shows that an earlier copy ran. */
+        @Nullable
+        RepeatedAnswer repeatedAnswer;
+
+        /** The node has started to repeat the answer to the copy in flight. */
+        boolean repeatStarted;
+
+        /** The stream has delivered the final report. */
+        boolean ended;
 
         /** The origin and position of the first report of an order that it did not end. */
         int firstOrigin;
@@ -84,6 +92,7 @@ final class PendingRequests {
     private final List<Entry> heldEntries = new ArrayList<>();
 
     private final UncertainRequests uncertainRequests;
+    private final ResendDetector resendDetector;
     private final Cursors cursors;
     private final RequestEncoder encoder;
     private final SessionOptions options;
@@ -95,6 +104,7 @@ final class PendingRequests {
     /** When the newest cancel that the site has accepted was given to this session. */
     private long newestAcceptedCancelNanos = Long.MIN_VALUE;
 
+    private int site;
     private boolean subscribed;
     private boolean answered;
 
@@ -106,10 +116,15 @@ final class PendingRequests {
             LongSupplier nanoClock) {
         acceptedMassCancels = new AcceptedMassCancels(nanoClock);
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
+        resendDetector = new ResendDetector(options);
         this.cursors = cursors;
         this.encoder = encoder;
         this.options = options;
         this.listener = listener;
+    }
+
+    void setStartClockId(long requestId) {
+        resendDetector.setStartClockId(requestId);
     }
 
     boolean isEmpty() {
@@ -140,7 +155,15 @@ final class PendingRequests {
         return entry != null
                 && entry.request.equals(request)
                 && !entry.acceptanceReported
-                && entry.repeatedThroughTimestamp == 0;
+                && entry.repeatedAnswer == null;
+    }
+
+    /** Records that another session sends a copy of {@code cancel}. */
+    void onCancelCopied(Request cancel) {
+        Entry entry = entriesById.get(cancel.requestId());
+        if (entry != null) {
+            entry.uncertain = true;
+        }
     }
 
     /** Returns whether a request has been answered since the previous call. */
@@ -152,64 +175,71 @@ final class PendingRequests {
 
     void addRequest(Request request, @Nullable FrameWriter writer, long nowNanos) {
         Entry existing = entriesById.get(request.requestId());
-        if (existing != null) {
-            if (!existing.request.equals(request)) {
-                listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.request);
-            } else {
-                existing.acceptanceReported = false;
-            }
+        if (existing != null && !existing.request.equals(request)) {
+            listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.request);
             return;
         }
-        if (entriesById.size() >= (request.isCancel() ? 2L : 1L) * options.getMaxPendingRequests()) {
-            listener.onRejected(
-                    request, Reason.OVERLOADED, "the session has " + entriesById.size() + " unanswered requests");
+        if (existing != null && existing.repeatedAnswer == null) {
+            existing.acceptanceReported = false;
+            return;
+        }
+        if (existing == null
+                && entriesById.size() >= (request.isCancel() ? 2L : 1L) * options.getMaxPendingRequests()) {
+            rejectCopy(
+                    request,
+                    nowNanos,
+                    Reason.OVERLOADED,
+                    "the session has " + entriesById.size() + " unanswered requests");
             return;
         }
         if (entriesById.isEmpty()) {
             nextScanNanos = nowNanos + options.getRequestTimeout().toNanos();
         }
         Entry entry = new Entry(request, nowNanos + options.getRequestTimeout().toNanos());
+        // This copy needs the whole answer, of which the previous one has consumed a part.
+        entry.uncertain = existing != null;
         sendEntry(entry, writer);
         entriesById.put(request.requestId(), entry);
     }
 
-    /** Records a new report, and returns whether its request was pending. */
-    boolean onReport(ExecutionReportDecoder report) {
-        long requestId = report.requestId();
-        boolean terminal = report.flags().terminal();
-        Entry entry = entriesById.get(requestId);
-        if (entry != null && !entry.request.coversInstrument(report.instrumentId())) {
-            return false;
+    /** Reports that a copy of {@code request} did not run, or {@code OUTCOME_UNKNOWN} if the application may have sent one before. */
+    void rejectCopy(Request request, long submissionNanos, Reason reason, String detail) {
+        if (reason != Reason.REQUEST_ID_REUSED
+                && !appliesToEveryCopy(reason)
+                && resendDetector.mayHaveRun(request.requestId(), submissionNanos)) {
+            reportUnknownOutcome(request, reason, detail);
+        } else {
+            listener.onRejected(request, reason, detail);
         }
-        // A report for a mass cancel comes from one shard and says nothing about the others.
-        if (entry != null && !(entry.request instanceof MassCancel)) {
-            entriesById.remove(requestId);
-        }
+    }
+
+    /** Records a report that the stream delivers for the first time. */
+    void onReport(ExecutionReportDecoder report) {
         uncertainRequests.onReport(report);
-        recordOrderState(report, entry, terminal);
-        recordCancelState(requestId, entry, terminal);
-        answered |= entry != null;
-        return entry != null;
+        recordStreamedReport(report.requestId(), report);
+        if (report.reportType() == ReportType.CANCELLED) {
+            recordStreamedReport(report.targetRequestId(), report);
+        }
+    }
+
+    /** Records the acceptance of a cancel that has no event yet, and returns whether the listener has yet to hear of it. */
+    boolean onEarlyAcceptance(ExecutionReportDecoder report) {
+        Entry entry = findAnsweredEntry(entriesById, report.requestId(), report);
+        recordStreamedReport(report.requestId(), report);
+        return entry != null && !entry.acceptanceReported && entry.repeatedAnswer == null;
     }
 
     /** Returns whether a repeated answer is for a pending request that has not received it yet. */
-    boolean onRepeatedAnswer(long requestId, long timestamp, boolean terminal) {
-        Entry entry = entriesById.get(requestId);
-        if (entry == null || entry.request instanceof MassCancel || timestamp <= entry.repeatedThroughTimestamp) {
-            return false;
-        }
-        entry.repeatedThroughTimestamp = timestamp;
-        entry.uncertain = true;
-        recordCancelState(requestId, entry, terminal);
-        if (terminal) {
-            entriesById.remove(requestId);
-        }
-        return true;
+    boolean onRepeatedAnswer(ExecutionReportDecoder report) {
+        boolean endsOrder =
+                report.reportType() == ReportType.CANCELLED && recordRepeatedReport(report.targetRequestId(), report);
+        return recordRepeatedReport(report.requestId(), report) || endsOrder;
     }
 
     void onMassCancelAccepted(long requestId) {
-        Entry entry = entriesById.remove(requestId);
+        Entry entry = entriesById.get(requestId);
         if (entry != null && entry.request instanceof MassCancel massCancel) {
+            removeAnsweredEntry(requestId);
             uncertainRequests.onMassCancelAccepted(massCancel);
             acceptedMassCancels.addMassCancel(massCancel);
             if (!entry.acceptanceReported) {
@@ -252,6 +282,13 @@ final class PendingRequests {
                 .toList();
         for (Request order : lostOrders) {
             openOrdersById.remove(order.requestId());
+            Entry resend = entriesById.get(order.requestId());
+            if (resend != null) {
+                // The site's replacement may run this copy.
+                resend.uncertain = true;
+                abandonEntry(resend, Reason.HISTORY_LOST, "the reports of an earlier copy are void");
+                continue;
+            }
             listener.onRejected(
                     order, Reason.HISTORY_LOST, "the order was lost with its site, and its reports are void");
         }
@@ -277,7 +314,9 @@ final class PendingRequests {
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
-    void onConnected(FrameWriter writer, boolean subscribedToReports, long logonNanos) {
+    void onConnected(FrameWriter writer, int newSite, boolean subscribedToReports, long logonNanos) {
+        site = newSite;
+        resendDetector.onConnected(logonNanos);
         // A return to the home node replaces a connection that has not failed.
         onDisconnected();
         // A standby that was logged on while the site still accepted cancels is no replacement, and a partition leaves
@@ -321,9 +360,8 @@ final class PendingRequests {
         if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
             nextScanNanos = nowNanos + options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
             for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
-                if (expired.repeatedThroughTimestamp != 0) {
-                    // It was answered, and is merely not final, as a resting order is.
-                    entriesById.remove(expired.request.requestId());
+                if (hasRepeatedAnswer(expired)) {
+                    removeAnsweredEntry(expired.request.requestId());
                     continue;
                 }
                 abandonEntry(
@@ -335,15 +373,94 @@ final class PendingRequests {
         return entriesById.isEmpty() ? Long.MAX_VALUE : Math.min(nextScanNanos, nextRetryNanos);
     }
 
-    private void recordOrderState(ExecutionReportDecoder report, @Nullable Entry entry, boolean terminal) {
-        if (terminal && !openOrdersById.isEmpty()) {
-            boolean endsTarget = report.reportType() == ReportType.CANCELLED && report.reason() == Reason.NONE;
-            openOrdersById.remove(endsTarget ? report.targetRequestId() : report.requestId());
-        } else if (!terminal && entry != null && entry.request instanceof Order) {
+    private @Nullable Entry findAnsweredEntry(
+            Long2ObjectHashMap<Entry> entries, long requestId, ExecutionReportDecoder report) {
+        Entry entry = entries.get(requestId);
+        return entry != null && ReportMatcher.answersRequest(report, entry.request, site) ? entry : null;
+    }
+
+    private void recordStreamedReport(long requestId, ExecutionReportDecoder report) {
+        Entry entry = findAnsweredEntry(entriesById, requestId, report);
+        if (entry != null) {
+            answered = true;
+            if (entry.repeatedAnswer == null
+                    && entry.request instanceof Order
+                    && RepeatedAnswer.needsEarlierReports(report)) {
+                entry.repeatedAnswer = new RepeatedAnswer(/* isOrder= */ true);
+                entry.uncertain = true;
+            }
+            if (entry.repeatedAnswer != null) {
+                entry.repeatedAnswer.recordStreamedReport(report);
+                entry.ended |= report.flags().terminal();
+            }
+            if (entry.repeatedAnswer == null || entry.repeatedAnswer.isComplete()) {
+                removeAnsweredEntry(requestId);
+                recordOpenRequest(entry, report);
+            }
+        }
+        removeEndedRequest(requestId, report);
+    }
+
+    private boolean recordRepeatedReport(long requestId, ExecutionReportDecoder report) {
+        Entry entry = findAnsweredEntry(entriesById, requestId, report);
+        if (entry == null) {
+            return false;
+        }
+        if (entry.repeatedAnswer == null) {
+            entry.repeatedAnswer = new RepeatedAnswer(entry.request instanceof Order);
+        }
+        entry.uncertain = true;
+        entry.repeatStarted = true;
+        if (!entry.repeatedAnswer.acceptRepeatedReport(report)) {
+            return false;
+        }
+        if (report.flags().terminal() || entry.repeatedAnswer.isComplete()) {
+            removeAnsweredEntry(requestId);
+        }
+        recordOpenRequest(entry, report);
+        removeEndedRequest(requestId, report);
+        return true;
+    }
+
+    private void removeAnsweredEntry(long requestId) {
+        entriesById.remove(requestId);
+        resendDetector.addId(requestId);
+    }
+
+    /** Keeps an order or a cancel that {@code report} answers and does not end. */
+    private void recordOpenRequest(Entry entry, ExecutionReportDecoder report) {
+        if (entry.ended || report.flags().terminal()) {
+            return;
+        }
+        long requestId = entry.request.requestId();
+        if (entry.request instanceof Order && !openOrdersById.containsKey(requestId)) {
             entry.firstOrigin = report.origin();
             entry.firstPosition = report.position();
-            openOrdersById.put(report.requestId(), entry);
+            openOrdersById.put(requestId, entry);
+        } else if (entry.request instanceof Cancel) {
+            acceptedCancelsById.put(requestId, entry.request);
+            if (!entry.uncertain) {
+                newestAcceptedCancelNanos = Math.max(newestAcceptedCancelNanos, getSubmissionNanos(entry));
+            }
         }
+    }
+
+    private void removeEndedRequest(long requestId, ExecutionReportDecoder report) {
+        if (!report.flags().terminal()) {
+            return;
+        }
+        Entry order = openOrdersById.isEmpty() ? null : openOrdersById.get(requestId);
+        if (order != null && ReportMatcher.answersRequest(report, order.request, order.firstOrigin)) {
+            openOrdersById.remove(requestId);
+        }
+        Request cancel = acceptedCancelsById.isEmpty() ? null : acceptedCancelsById.get(requestId);
+        if (cancel != null && ReportMatcher.answersRequest(report, cancel, site)) {
+            acceptedCancelsById.remove(requestId);
+        }
+    }
+
+    private long getSubmissionNanos(Entry entry) {
+        return entry.expiryNanos - options.getRequestTimeout().toNanos();
     }
 
     private static boolean startsAfterCutoff(Entry entry, EventId lastSurvivor) {
@@ -365,21 +482,15 @@ final class PendingRequests {
         entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel));
     }
 
-    private void recordCancelState(long requestId, @Nullable Entry entry, boolean terminal) {
-        if (terminal && !acceptedCancelsById.isEmpty()) {
-            acceptedCancelsById.remove(requestId);
-        } else if (!terminal && entry != null && entry.request instanceof Cancel) {
-            acceptedCancelsById.put(requestId, entry.request);
-            if (!entry.uncertain) {
-                newestAcceptedCancelNanos = Math.max(
-                        newestAcceptedCancelNanos,
-                        entry.expiryNanos - options.getRequestTimeout().toNanos());
-            }
-        }
+    private static boolean isExpired(Entry entry, long nowNanos) {
+        return nowNanos >= entry.expiryNanos && (!entry.request.isCancel() || hasRepeatedAnswer(entry));
     }
 
-    private static boolean isExpired(Entry entry, long nowNanos) {
-        return nowNanos >= entry.expiryNanos && (!entry.request.isCancel() || entry.repeatedThroughTimestamp != 0);
+    /** Returns whether {@code entry} was answered and is merely not final. A repeat that a failure has interrupted does not count. */
+    private static boolean hasRepeatedAnswer(Entry entry) {
+        RepeatedAnswer answer = entry.repeatedAnswer;
+        return answer != null
+                && (answer.isResting() || (entry.inFlight && entry.repeatStarted && !answer.hasStreamedReport()));
     }
 
     private void sendAndClear(List<Entry> entries, @Nullable FrameWriter writer) {
@@ -426,6 +537,7 @@ final class PendingRequests {
         }
         encoder.encodeRequest(entry.request, ageMillis, cursors, writer);
         entry.inFlight = true;
+        entry.repeatStarted = false;
     }
 
     private void abandonEntry(Entry entry, Reason reason, String detail) {
@@ -435,14 +547,21 @@ final class PendingRequests {
         if (entry.inFlight) {
             uncertainRequests.addRequest(entry.request);
         }
-        if ((entry.uncertain || entry.inFlight) && reason != Reason.OUTCOME_UNKNOWN) {
-            listener.onRejected(
-                    entry.request,
-                    Reason.OUTCOME_UNKNOWN,
-                    "the request may have been executed (" + reason + ": " + detail + ")");
+        if (entry.uncertain || entry.inFlight) {
+            reportUnknownOutcome(entry.request, reason, detail);
         } else {
-            listener.onRejected(entry.request, reason, detail);
+            rejectCopy(entry.request, getSubmissionNanos(entry), reason, detail);
         }
+    }
+
+    private void reportUnknownOutcome(Request request, Reason reason, String detail) {
+        resendDetector.addId(request.requestId());
+        listener.onRejected(
+                request,
+                Reason.OUTCOME_UNKNOWN,
+                reason == Reason.OUTCOME_UNKNOWN
+                        ? detail
+                        : "the request may have been executed (" + reason + ": " + detail + ")");
     }
 
     /** Returns a sorted copy, so that a listener may add requests while the caller iterates. */
@@ -453,11 +572,11 @@ final class PendingRequests {
                 .toList();
     }
 
-    /** Returns whether {@code reason} depends only on the request, so that no earlier copy can have been accepted. */
+    /**
+     * Returns whether {@code reason} depends only on the request, so that no earlier copy can have been accepted. A price or a
+     * quantity can be invalid under a rule that an operator has set since.
+     */
     private static boolean appliesToEveryCopy(Reason reason) {
-        return switch (reason) {
-            case MALFORMED_MESSAGE, INVALID_PRICE, INVALID_QUANTITY, INVALID_ARGUMENT, NOT_PERMITTED -> true;
-            default -> false;
-        };
+        return reason == Reason.MALFORMED_MESSAGE || reason == Reason.INVALID_ARGUMENT;
     }
 }

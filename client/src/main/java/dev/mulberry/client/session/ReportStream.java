@@ -2,7 +2,6 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
-import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
@@ -47,7 +46,7 @@ final class ReportStream {
             cursors.addUnconfirmed(shard, origin, position);
         }
         if (repeated) {
-            listener.onRepeatedAnswer(Report.copyOf(report));
+            listener.onEncodedRepeatedAnswer(report);
         } else {
             listener.onEncodedReport(report);
         }
@@ -85,16 +84,12 @@ final class ReportStream {
         long position = report.position();
         if (position == LogPosition.START) {
             // A cancel accepted without a timestamp has no position, so only its pending request deduplicates it.
-            return requests.onReport(report);
+            return requests.onEarlyAcceptance(report);
         }
         boolean delivered = cursors.isDelivered(report.shard(), report.origin(), position);
         if (repeated) {
             // The stream will bring an answer that it has not passed yet.
-            return delivered
-                    && requests.onRepeatedAnswer(
-                            report.requestId(),
-                            report.timestamp(),
-                            report.flags().terminal());
+            return delivered && requests.onRepeatedAnswer(report);
         }
         if (delivered) {
             return false;

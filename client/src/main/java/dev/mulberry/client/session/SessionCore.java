@@ -100,15 +100,20 @@ public final class SessionCore {
         this.links = new SiteLinks(connector, options, codecs, nanoClock, random, new LinkHandler());
     }
 
+    /** States that ids from the wall clock in microseconds, up to {@code requestId}, were generated before this session. */
+    public void setStartClockId(long requestId) {
+        requests.setStartClockId(requestId);
+    }
+
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
     public void sendRequest(Request request) {
+        long nowNanos = nanoClock.getAsLong();
         if (closed) {
-            listener.onRejected(request, Reason.UNAVAILABLE, CLOSED_DETAIL);
+            requests.rejectCopy(request, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
         } else if (isOutsideRoute(request.instrument())) {
-            listener.onRejected(
-                    request, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
+            requests.rejectCopy(
+                    request, nowNanos, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
         } else {
-            long nowNanos = nanoClock.getAsLong();
             requests.addRequest(request, links.getWriter(), nowNanos);
             if (request.isCancel()) {
                 hasSentCancel = true;
@@ -253,7 +258,7 @@ public final class SessionCore {
             }
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
             streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
-            requests.onConnected(writer, subscribes, link.getLogonNanos());
+            requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
         }

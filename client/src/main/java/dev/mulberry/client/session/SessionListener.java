@@ -31,6 +31,11 @@ public interface SessionListener {
      */
     default void onRepeatedAnswer(Report report) {}
 
+    /** Is to {@link #onRepeatedAnswer} what {@link #onEncodedReport} is to {@link #onReport}. */
+    default void onEncodedRepeatedAnswer(ExecutionReportDecoder report) {
+        onRepeatedAnswer(Report.copyOf(report));
+    }
+
     /** Reports that every fill received from this origin log, up to {@code position}, now survives the loss of a site. */
     default void onConfirmed(int shard, int origin, long position) {}
 

@@ -21,14 +21,17 @@ import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.MassCancelDecoder;
 import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestRejectedEncoder;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
 import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,10 @@ final class FakeSite implements Connector {
     final List<FakeConnection> connections = new ArrayList<>();
     final NodeState[] nodeStates = {NodeState.RUNNING, NodeState.RUNNING, NodeState.RUNNING};
     final Map<String, FakeSite> otherSites = new LinkedHashMap<>();
+
+    /** Each sets the fields of a report that repeat the arguments of a received request. */
+    private final Map<Long, Consumer<ExecutionReportEncoder>> argumentWritersById = new HashMap<>();
+
     int site;
     boolean startsStreams = true;
 
@@ -149,6 +156,7 @@ final class FakeSite implements Connector {
                         .reportType(ReportType.FILL)
                         .flags()
                         .terminal(true);
+                argumentWritersById.getOrDefault(requestId, unused -> {}).accept(report);
                 changes.accept(report);
             });
         }
@@ -212,10 +220,29 @@ final class FakeSite implements Connector {
                 case OrderDecoder.TEMPLATE_ID -> {
                     OrderDecoder order = frame.decode(new OrderDecoder());
                     requestIds.add(order.requestId());
+                    Side side = order.side();
+                    long price = order.price();
+                    long quantity = order.quantity();
+                    argumentWritersById.put(
+                            order.requestId(),
+                            report -> report.side(side).price(price).remainingQuantity(quantity));
                     lastOrderCursor = ShardQuery.readCursor(order::cursor);
                 }
-                case CancelDecoder.TEMPLATE_ID ->
-                    requestIds.add(frame.decode(new CancelDecoder()).requestId());
+                case PostDecoder.TEMPLATE_ID -> {
+                    PostDecoder post = frame.decode(new PostDecoder());
+                    Side side = post.side();
+                    long price = post.price();
+                    long quantity = post.quantity();
+                    argumentWritersById.put(
+                            post.requestId(),
+                            report -> report.side(side).price(price).quantity(quantity));
+                }
+                case CancelDecoder.TEMPLATE_ID -> {
+                    CancelDecoder cancel = frame.decode(new CancelDecoder());
+                    requestIds.add(cancel.requestId());
+                    long targetRequestId = cancel.targetRequestId();
+                    argumentWritersById.put(cancel.requestId(), report -> report.targetRequestId(targetRequestId));
+                }
                 case MassCancelDecoder.TEMPLATE_ID ->
                     requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
                 case WithdrawRequestDecoder.TEMPLATE_ID ->

@@ -28,7 +28,6 @@ final class RequestChecker {
         @Nullable
         Reason refusal;
 
-        boolean isRepeated;
         boolean hasStarted;
         long filledQuantity;
 
@@ -47,23 +46,16 @@ final class RequestChecker {
     }
 
     void recordRequest(TrackedRequest<?> tracked, long trueWallNanos, long firstIdOfSession) {
-        Execution earlier = executions.putIfAbsent(
+        executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
                 new Execution(tracked, trueWallNanos, firstIdOfSession));
-        if (earlier != null) {
-            earlier.isRepeated = true;
-        }
     }
 
-    /** Checks a rejection that tells the client that the request changed nothing. For a repeat, it covers only that copy. */
+    /** Checks a rejection that tells the client that the request changed nothing. */
     void checkRefusal(int accountId, Request request, Reason reason) {
         Execution execution = getExecution(accountId, request.requestId());
         execution.refusal = reason;
-        require(
-                !execution.hasStarted || execution.isRepeated,
-                "executed request was refused as %s: %s",
-                reason,
-                execution.tracked);
+        require(!execution.hasStarted, "executed request was refused as %s: %s", reason, execution.tracked);
     }
 
     void checkCommit(CommittedEvent committed) {

@@ -6,19 +6,23 @@ import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.ReportMatcher;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Violation;
 import java.util.Comparator;
@@ -48,6 +52,9 @@ public final class SessionChecker implements SessionListener {
             EventType.CANCELLED,
             EventType.AMENDED,
             EventType.REPRICED);
+
+    private static final Set<ReportType> POSTING_STATE_TYPES =
+            EnumSet.of(ReportType.SUSPENDED, ReportType.RESUMED, ReportType.IN_DOUBT);
 
     private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
     private final Set<EventId> reportedIds = new HashSet<>();
@@ -140,12 +147,34 @@ public final class SessionChecker implements SessionListener {
         return id.position() <= confirmedPositions[id.shard()][id.origin()];
     }
 
+    /** No two simulated requests of an account share an id, so the library must recognize every answer. */
+    @Override
+    public void onEncodedReport(ExecutionReportDecoder report) {
+        boolean endsOrder = report.reportType() == ReportType.CANCELLED && report.side() != Side.NULL_VAL;
+        TrackedRequest<?> tracked = requestsById.get(endsOrder ? report.targetRequestId() : report.requestId());
+        if (tracked != null
+                && !(tracked.getRequest() instanceof MassCancel)
+                && !report.flags().maker()
+                && !POSTING_STATE_TYPES.contains(report.reportType())) {
+            require(
+                    ReportMatcher.answersRequest(report, tracked.getRequest(), tracked.getSite()),
+                    "%s does not match its report %s",
+                    tracked,
+                    Report.copyOf(report));
+        }
+        onReport(Report.copyOf(report));
+    }
+
     @Override
     public void onReport(Report report) {
         recorder.recordOccurrence("report." + report.type(), report);
         if (report.eventId().position() != LogPosition.START) {
             checkReportedEvent(report);
         }
+        addReport(report);
+    }
+
+    private void addReport(Report report) {
         TrackedRequest<?> tracked = requestsById.get(report.requestId());
         if (tracked != null) {
             tracked.addReport(report);
@@ -159,7 +188,11 @@ public final class SessionChecker implements SessionListener {
     @Override
     public void onRepeatedAnswer(Report report) {
         recorder.recordOccurrence("client.repeated_answers", report);
-        getRequest(report.requestId()).addReport(report);
+        require(
+                requestsById.containsKey(report.requestId()) || requestsById.containsKey(report.targetRequestId()),
+                "repeated answer to a request that was never sent: %s",
+                report);
+        addReport(report);
     }
 
     @Override

@@ -1,0 +1,62 @@
+package dev.mulberry.client.session;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides, in constant memory, whether the application may have sent a request id before. A false positive only turns an unlogged
+ * rejection into {@code OUTCOME_UNKNOWN}.
+ */
+final class ResendDetector {
+    /** Lets concurrent senders, and the retry of a rejected request, use ids slightly out of order. */
+    private static final int RECENT_ID_COUNT = 64;
+
+    /** An id further below the clock is taken to be from a counter. */
+    private static final long MAX_CLOCK_ID_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
+
+    private final long[] recentIds = new long[RECENT_ID_COUNT];
+    private final long recoveryNanos;
+    private int nextIndex;
+    private long highestEvictedId;
+    private long startClockId;
+    private long recoveryEndNanos;
+
+    ResendDetector(SessionOptions options) {
+        recoveryNanos = options.getRequestTimeout().toNanos();
+        recoveryEndNanos = options.getResumeToken().getStartedShardMask() == 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    /** Sets the id above which {@code nextRequestId} generates the ids of this session. */
+    void setStartClockId(long requestId) {
+        startClockId = requestId;
+    }
+
+    void onConnected(long nowNanos) {
+        recoveryEndNanos = Math.min(recoveryEndNanos, nowNanos + recoveryNanos);
+    }
+
+    /** Records a request that ran or may have run. */
+    void addId(long requestId) {
+        highestEvictedId = Math.max(highestEvictedId, recentIds[nextIndex]);
+        recentIds[nextIndex] = requestId;
+        nextIndex = (nextIndex + 1) % RECENT_ID_COUNT;
+    }
+
+    /** Returns whether a copy of {@code requestId} that precedes the one of {@code submissionNanos} may have run. */
+    boolean mayHaveRun(long requestId, long submissionNanos) {
+        if (requestId <= 0) {
+            return false;
+        }
+        for (long recentId : recentIds) {
+            if (recentId == requestId) {
+                return true;
+            }
+        }
+        return requestId <= highestEvictedId || mayBeFromEarlierSession(requestId, submissionNanos);
+    }
+
+    /** An id from the clock tells its own age. Others do not, but a restarted application resends right after it resumes. */
+    private boolean mayBeFromEarlierSession(long requestId, long submissionNanos) {
+        boolean isClockId = startClockId > 0 && Math.abs(requestId - startClockId) < MAX_CLOCK_ID_AGE_MICROS;
+        return isClockId ? requestId <= startClockId : submissionNanos < recoveryEndNanos;
+    }
+}

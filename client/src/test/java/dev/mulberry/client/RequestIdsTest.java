@@ -1,0 +1,63 @@
+package dev.mulberry.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestIdsTest {
+    private final Random random = new Random(1);
+    private long nowMicros = 1_800_000_000_000_000L;
+
+    @ParameterizedTest
+    @CsvSource({"2,0", "30,0", "8,300000", "4,7000000"})
+    void processesThatReceiveEachOthersReportsGenerateDistinctIds(int processCount, long clockOffsetMicros) {
+        List<RequestIds> processes = IntStream.range(0, processCount)
+                .mapToObj(index -> new RequestIds(() -> nowMicros + index * clockOffsetMicros, random))
+                .toList();
+        generateIds(processes, 2_000);
+
+        List<Long> ids = generateIds(processes, 100_000);
+
+        assertThat(ids.size() - new HashSet<>(ids).size()).as("duplicate count").isZero();
+    }
+
+    @Test
+    void idsStayNearTheClockAtHalfAMillionPerSecond() {
+        RequestIds busyProcess = new RequestIds(() -> nowMicros, random);
+        long foreignId = nowMicros - 1;
+        busyProcess.recordReportedId(foreignId);
+
+        for (int count = 0; count < 100_000; count++) {
+            nowMicros += 2;
+            long requestId = busyProcess.generateId();
+            assertThat(requestId - nowMicros).isBetween(0L, 101_000L);
+            assertThat((requestId - foreignId) % 64).isNotZero();
+        }
+    }
+
+    /** Generates about 4,000 ids per second, and reports each to every process 20 requests later. */
+    private List<Long> generateIds(List<RequestIds> processes, int idCount) {
+        List<Long> ids = new ArrayList<>();
+        Queue<Long> unreportedIds = new ArrayDeque<>();
+        while (ids.size() < idCount) {
+            nowMicros += random.nextInt(500);
+            long requestId = processes.get(random.nextInt(processes.size())).generateId();
+            ids.add(requestId);
+            unreportedIds.add(requestId);
+            if (unreportedIds.size() > 20) {
+                long reportedId = unreportedIds.remove();
+                processes.forEach(process -> process.recordReportedId(reportedId));
+            }
+        }
+        return ids;
+    }
+}

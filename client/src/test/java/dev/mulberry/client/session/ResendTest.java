@@ -1,0 +1,135 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request is reported as rejected only if none of its copies can have run. */
+class ResendTest extends SessionFixture {
+    private static final SessionOptions SHORT_TIMEOUT = OPTIONS.withRequestTimeout(Duration.ofSeconds(1));
+
+    @Test
+    void anUnsentResendAfterAnUnknownOutcomeIsUnknown() {
+        startSession(SHORT_TIMEOUT);
+        sendOrder(1);
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        advanceMillis(1_200);
+        sendOrder(1);
+        advanceMillis(1_200);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void aResendToAFullOrClosedSessionIsUnknown() {
+        startSession(SHORT_TIMEOUT.withMaxPendingRequests(1));
+        sendOrder(1);
+        advanceMillis(1_200);
+        sendOrder(2);
+        sendOrder(1);
+        core.close();
+        sendOrder(2);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 2", "closed", "OUTCOME_UNKNOWN 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void aRefusedResendOfAFilledOrderIsUnknown(int orderCount) {
+        startSession(OPTIONS);
+        for (int requestId = 1; requestId <= orderCount; requestId++) {
+            sendOrder(requestId);
+            site.getActive().sendFill(requestId, requestId);
+        }
+        sendAndRefuseOrder(1);
+
+        assertThat(events).endsWith("OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void aRefusedRetryOfARefusedOrderIsRejected() {
+        startSession(OPTIONS);
+        sendAndRefuseOrder(1);
+        sendOrder(2);
+        site.getActive().sendFill(2, 1);
+        sendAndRefuseOrder(1);
+
+        assertEvents("RATE_LIMIT 1", "FILL 2", "RATE_LIMIT 1");
+    }
+
+    @Test
+    void aRefusalJustAfterARestartFromATokenIsUnknown() {
+        startSession(SHORT_TIMEOUT);
+        core.close();
+        startSession(SHORT_TIMEOUT.withResumeToken(core.getResumeToken()));
+        sendAndRefuseOrder(1);
+        advanceMillis(1_200);
+        sendAndRefuseOrder(1);
+        sendAndRefuseOrder(2);
+
+        assertEvents("closed", "OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1", "RATE_LIMIT 2");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_PRICE", "INVALID_QUANTITY", "NOT_PERMITTED"})
+    void aRuleThatAnOperatorCanChangeSaysNothingOfAnEarlierCopy(Reason reason) {
+        startSession(OPTIONS);
+        sendOrder(1);
+        killActiveNode();
+        site.getActive().sendRejection(1, reason);
+
+        assertEvents("OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void aRelayedCancelIsUnknownWhenItsSessionCloses() {
+        FakeSite otherSite = new FakeSite(1);
+        site.otherSites.put("b1", otherSite);
+        startSession(OPTIONS);
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        advanceMillis(10);
+        sendRequest(new Cancel(2, BOND, 1));
+        sendRequest(MassCancel.ofAllInstruments(3));
+        advanceMillis(3_100);
+        assertThat(otherSite.getActive().requestIds).containsExactlyInAnyOrder(2L, 3L);
+
+        core.close();
+
+        assertEvents("OUTCOME_UNKNOWN 2", "OUTCOME_UNKNOWN 3", "closed");
+    }
+
+    @Test
+    void anEarlyAcceptanceOfACancelIsDeliveredOnceAcrossReconnections() {
+        startSession(OPTIONS.withStandbyConnection(false));
+        sendRequest(new Cancel(2, BOND, 1));
+        for (int connection = 0; connection < 3; connection++) {
+            assertThat(site.getActive().requestIds).containsExactly(2L);
+            site.getActive()
+                    .sendReport(
+                            2,
+                            0,
+                            report -> report.reportType(ReportType.CANCEL_PENDING)
+                                    .flags()
+                                    .terminal(false));
+            killActiveNode();
+            advanceMillis(1_000);
+        }
+
+        assertEvents("CANCEL_PENDING 2");
+    }
+
+    private void sendAndRefuseOrder(long requestId) {
+        sendOrder(requestId);
+        site.getActive().sendRejection(requestId, Reason.RATE_LIMIT);
+        advanceMillis(1);
+    }
+}
