@@ -23,6 +23,12 @@ import java.nio.file.Path;
  * an election. So the directory records whose it is, and a node refuses any other.
  */
 final class DataDirectory implements Closeable {
+    /** Raise it whenever an earlier release would misread a file, or ignore one that it must not. */
+    private static final String VERSION_PREFIX = "version=2 ";
+
+    /** Releases 0.1.0 to 0.5.0 wrote this version, and refuse any other before they open a data file. */
+    private static final String PREVIOUS_VERSION_PREFIX = "version=1 ";
+
     private final FileChannel lockChannel;
 
     private DataDirectory(FileChannel lockChannel) {
@@ -52,7 +58,7 @@ final class DataDirectory implements Closeable {
     }
 
     private static String formatIdentity(ClusterConfiguration cluster, NodeConfiguration node) {
-        return "version=1 node=" + node.getName() + " sites="
+        return "node=" + node.getName() + " sites="
                 + cluster.topology().getSiteCount() + " shards="
                 + cluster.topology().getShardCount() + " "
                 + CertificateAuthority.readCertificate(cluster.getAuthorityCertificateFile())
@@ -60,13 +66,16 @@ final class DataDirectory implements Closeable {
                         .getName();
     }
 
-    private static void verifyIdentity(Path directory, String expected) throws IOException {
+    private static void verifyIdentity(Path directory, String identity) throws IOException {
+        String expected = VERSION_PREFIX + identity;
         Path file = directory.resolve("identity");
         if (!Files.exists(file)) {
             DurableFiles.replaceFile(file, expected + "\n");
         }
         String actual = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        if (!actual.equals(expected)) {
+        if (actual.equals(PREVIOUS_VERSION_PREFIX + identity)) {
+            DurableFiles.replaceFile(file, expected + "\n");
+        } else if (!actual.equals(expected)) {
             throw new ConfigurationException(
                     file + " says that the directory belongs to '" + actual + "', but this is '" + expected + "'");
         }

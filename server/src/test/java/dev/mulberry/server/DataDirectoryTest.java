@@ -34,7 +34,7 @@ class DataDirectoryTest {
         Files.move(directory.resolve("data/a1"), directory.resolve("data/a2"));
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a2")))
-                .hasMessageContaining("belongs to 'version=1 node=a1");
+                .hasMessageContaining("belongs to 'version=2 node=a1");
     }
 
     @Test
@@ -47,5 +47,44 @@ class DataDirectoryTest {
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(production, production.getNode("a1")))
                 .hasMessageContaining("belongs to");
+    }
+
+
+    /** Releases up to 0.5.0 start only if the file equals their own text, which has version 1. */
+    @Test
+    void raisesTheVersionSoThatEarlierReleasesRefuseTheDirectory() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+        Path file = createIdentityOfVersion(cluster, 1);
+        String previousIdentity = Files.readString(file);
+
+        try (var _ = DataDirectory.lockDirectory(cluster, cluster.getNode("a1"))) {
+            assertThat(file).hasContent(previousIdentity.replace("version=1", "version=2"));
+        }
+    }
+
+    @Test
+    void leavesTheVersionOfARefusedDirectoryUnchanged() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+        String previousIdentity = Files.readString(createIdentityOfVersion(cluster, 1));
+        Files.move(directory.resolve("data/a1"), directory.resolve("data/a2"));
+
+        assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a2")))
+                .hasMessageContaining("belongs to 'version=1 node=a1");
+        assertThat(directory.resolve("data/a2/identity")).hasContent(previousIdentity);
+    }
+
+    @Test
+    void refusesTheDirectoryOfALaterRelease() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+        createIdentityOfVersion(cluster, 3);
+
+        assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a1")))
+                .hasMessageContainingAll("version=3", "version=2");
+    }
+
+    private Path createIdentityOfVersion(ClusterConfiguration cluster, int version) throws IOException {
+        DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+        Path file = directory.resolve("data/a1/identity");
+        return Files.writeString(file, Files.readString(file).replaceFirst("version=[0-9]+", "version=" + version));
     }
 }
