@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.raft.codec" id="3" version="1"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.raft.codec" id="3" version="2"
                    byteOrder="littleEndian" description="Messages and write-ahead log records of a Raft group">
   <types>
     <composite name="messageHeader">
@@ -118,5 +118,8 @@
     <field name="previousTerm" id="2" type="int64"/>
     <field name="commitIndex" id="3" type="int64"/>
     <data name="entries" id="4" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="LossRecord" id="22" sinceVersion="2" description="Whether the log was empty or damaged, and has not recovered since">
+    <field name="lost" id="1" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

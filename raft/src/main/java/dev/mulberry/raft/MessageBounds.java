@@ -1,5 +1,6 @@
 package dev.mulberry.raft;
 
+import dev.mulberry.raft.codec.LossRecordDecoder;
 import dev.mulberry.raft.codec.AcknowledgementDecoder;
 import dev.mulberry.raft.codec.AppendDecoder;
 import dev.mulberry.raft.codec.EntriesRecordDecoder;
@@ -68,7 +69,8 @@ final class MessageBounds {
             case MetadataDecoder.TEMPLATE_ID -> MetadataDecoder.BLOCK_LENGTH;
             case HardStateRecordDecoder.TEMPLATE_ID -> HardStateRecordDecoder.BLOCK_LENGTH;
             case EntriesRecordDecoder.TEMPLATE_ID -> EntriesRecordDecoder.BLOCK_LENGTH;
-            default -> Integer.MAX_VALUE;
+            case LossRecordDecoder.TEMPLATE_ID -> LossRecordDecoder.BLOCK_LENGTH;
+default -> Integer.MAX_VALUE;
         };
     }
 }

@@ -1,5 +1,7 @@
 package dev.mulberry.raft;
 
+import dev.mulberry.raft.codec.LossRecordDecoder;
+import dev.mulberry.raft.codec.LossRecordEncoder;
 import dev.mulberry.raft.codec.EntriesRecordDecoder;
 import dev.mulberry.raft.codec.EntriesRecordEncoder;
 import dev.mulberry.raft.codec.HardStateRecordDecoder;
@@ -11,7 +13,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Writes the hard state (term, vote and removal) and the log's entries to the write-ahead log, tracks what is durable,
+ * Writes the hard state (term, vote, removal and loss of the log) and the log's entries to the write-ahead log, tracks what is durable,
  * and replays the records at start. Every change that can shorten the log goes through this class.
  *
  * <p>Invariant: {@code baseIndex <= durableIndex <= writtenIndex <= lastIndex}. The hard state is written before any
@@ -34,7 +36,9 @@ final class PersistentState {
     private long term;
     private int votedFor = RaftGroup.NO_NODE;
     private SnapshotMetadata removal = SnapshotMetadata.EMPTY;
-    private long hardStatePosition = Long.MIN_VALUE;
+    private boolean logLost;
+private boolean writtenLogLost;
+private long hardStatePosition = Long.MIN_VALUE;
     private long durablePosition = Long.MIN_VALUE;
     private long writtenIndex;
     private long durableIndex;
@@ -53,6 +57,23 @@ final class PersistentState {
         RecordEncoder encoder = new RecordEncoder();
         int length = encoder.encodeEntries(log, 0, 1);
         return Arrays.copyOf(encoder.buffer.byteArray(), length);
+    }
+
+    static byte[] createLossRecord() {
+        RecordEncoder encoder = new RecordEncoder();
+        int length = encoder.encodeLoss(true);
+        return Arrays.copyOf(encoder.buffer.byteArray(), length);
+    }
+
+    boolean isLogLost() {
+        return logLost;
+    }
+
+    void setLogLost(boolean lost) {
+        if (lost != logLost) {
+            logLost = lost;
+            hardStatePosition = UNWRITTEN;
+        }
     }
 
     long getTerm() {
@@ -177,7 +198,12 @@ final class PersistentState {
                 replayHardState(new HardStateRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
             case EntriesRecordDecoder.TEMPLATE_ID ->
                 replayEntries(new EntriesRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
-            default -> false;
+            case LossRecordDecoder.TEMPLATE_ID -> {
+ logLost = new LossRecordDecoder().wrapAndApplyHeader(record, offset, frame.header).lost() != 0;
+ writtenLogLost = logLost;
+ yield true;
+}
+default -> false;
         };
     }
 
@@ -227,6 +253,10 @@ final class PersistentState {
     }
 
     private long writeHardState() {
+        if (logLost || writtenLogLost) {
+            writeRecord(encoder.encodeLoss(logLost));
+            writtenLogLost = logLost;
+        }
         return writeRecord(encoder.encodeHardState(term, votedFor, removal));
     }
 
@@ -246,6 +276,10 @@ final class PersistentState {
                     .previousTerm(log.getTerm(previousIndex))
                     .commitIndex(log.getCommitIndex());
             return log.copyBatch(previousIndex, endIndex, buffer, entries.limit());
+        }
+
+        int encodeLoss(boolean lost) {
+            return new LossRecordEncoder().wrapAndApplyHeader(buffer, 0, header).lost((short) (lost ? 1 : 0)).limit();
         }
 
         int encodeHardState(long term, int votedFor, SnapshotMetadata removal) {

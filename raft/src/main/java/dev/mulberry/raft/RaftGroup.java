@@ -40,6 +40,11 @@ public final class RaftGroup {
         return PersistentState.createBootstrapRecord(Configuration.ofVoters(voters));
     }
 
+    /** Returns a record that has the effect of {@link #markLogDamaged} at every start, until the replica has recovered. */
+    public static byte[] createLossRecord() {
+        return PersistentState.createLossRecord();
+    }
+
     /** Restores one record at start. Obsolete records are harmless, and a malformed one counts as damage. */
     public void replayRecord(DirectBuffer record, int offset, int length) {
         if (!state.persistent.replayRecord(record, offset, length)) {

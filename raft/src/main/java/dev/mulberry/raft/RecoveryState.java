@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far this incarnation trusts its own log. The <em>floor</em>, which a {@link RecoverySurvey} finds, is a position
  * that covers every committed entry that an earlier incarnation acknowledged. The replica has <em>recovered</em> once
- * its durable log reaches the floor. None of this is persisted: every start begins without a floor.
+ * its durable log reaches the floor. Every start begins without a floor. Only the loss of the log is
+ * persisted, until the replica has recovered, because a log that is partly restored looks intact.
  */
 final class RecoveryState {
     private final RaftLog log;
@@ -34,6 +35,13 @@ final class RecoveryState {
         floor = position;
     }
 
+    /** Keeps the persisted loss current. Call it before each write, so that the loss is durable before any new entry. */
+    void updatePersistedLoss() {
+        if (!recovered && floor != null) {
+            persistent.setLogLost(logLost && !isFloorDurable());
+        }
+    }
+
     void clearFloor() {
         floor = null;
         surveyedAsVoter = false;
@@ -47,9 +55,13 @@ final class RecoveryState {
 
     boolean isRecovered() {
         if (!recovered && floor != null && persistent.isHardStateDurable()) {
-            recovered = reachesFloor(log.getPosition(persistent.getDurableIndex()));
+            recovered = !persistent.isLogLost() && isFloorDurable();
         }
         return recovered;
+    }
+
+    private boolean isFloorDurable() {
+        return reachesFloor(log.getPosition(persistent.getDurableIndex()));
     }
 
     /** Returns whether the other voters count this replica as one, and it has yet to recover. */
@@ -63,7 +75,7 @@ final class RecoveryState {
 
     /** Returns whether this replica knows that its disk was empty or damaged, and has not recovered since. */
     boolean isLogLost() {
-        return !isRecovered() && (logLost || log.getLastIndex() == 0);
+        return !isRecovered() && (logLost || persistent.isLogLost() || log.getLastIndex() == 0);
     }
 
     boolean isRollbackPossible() {

@@ -107,7 +107,8 @@ final class ReplicaState {
             deadlineNanos = polledRole.poll();
         } while (!role.equals(polledRole));
         deadlineNanos = Math.min(deadlineNanos, registration.poll());
-        if (!persistent.writeChanges()) {
+        recovery.updatePersistedLoss();
+if (!persistent.writeChanges()) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
         }
         discardOldEntries();

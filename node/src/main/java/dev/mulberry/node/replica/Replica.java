@@ -99,9 +99,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
         this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
-        if (metadata == null) {
-            raftGroup.markLogDamaged();
-        }
+        
     }
 
     /** Returns whether this replica leads, has applied every entry of earlier terms, and holds its whole history. */
@@ -328,8 +326,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         } catch (CorruptDataException error) {
             LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());
             incrementCounter("snapshots_damaged");
-            // The damaged file would make every later start count as a lost disk.
-            host.getStorage().getSnapshots().delete(group);
+            host.getStorage().reportDamagedSnapshot(group);
             return null;
         }
     }

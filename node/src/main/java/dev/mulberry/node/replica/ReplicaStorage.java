@@ -1,5 +1,9 @@
 package dev.mulberry.node.replica;
 
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityFile;
 import dev.mulberry.node.runtime.NodeId;
@@ -24,10 +28,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * and registers here, and then {@link #openLog} replays the one write-ahead log into all of them.
  */
 public final class ReplicaStorage {
-    private final FileSystem fileSystem;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
+
+private final FileSystem fileSystem;
     private final SnapshotStore snapshots;
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final Map<Integer, RaftGroup> raftGroups = new TreeMap<>();
+private final Set<Integer> replayedGroups = new TreeSet<>();
+private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
 
     public ReplicaStorage(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -66,8 +74,9 @@ public final class ReplicaStorage {
     public WriteAheadLog openLog(long logBytes) throws IOException {
         WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, this::replayRecord);
         if (log.wasDamaged()) {
-            raftGroups.values().forEach(RaftGroup::markLogDamaged);
+            LOGGER.warn("The write-ahead log is damaged or incomplete. Every replica fetches the lost entries from its peers");
         }
+        recordLostLogs(log);
         hosts.forEach(host -> host.attachLog(log));
         return log;
     }
@@ -88,12 +97,36 @@ public final class ReplicaStorage {
         raftGroups.put(group, raftGroup);
     }
 
+    void reportDamagedSnapshot(int group) {
+        damagedSnapshotGroups.add(group);
+    }
+
+    /** Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the evidence. */
+    private void recordLostLogs(WriteAheadLog log) throws IOException {
+        List<Integer> lostGroups = new ArrayList<>();
+        raftGroups.forEach((group, raftGroup) -> {
+            // Every checkpoint writes a record before its snapshot, so a snapshot without records has lost its log.
+            boolean isLost = log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
+            // An empty log counts as lost without a record.
+            if (isLost && raftGroup.getLastIndex() > 0) {
+                lostGroups.add(group);
+            }
+        });
+        DirectBuffer lossRecord = new UnsafeBuffer(RaftGroup.createLossRecord());
+        log.recordLoss(lostGroups, lossRecord);
+        lostGroups.forEach(group -> replayRecord(group, lossRecord, 0, lossRecord.capacity()));
+        for (int group : damagedSnapshotGroups) {
+            snapshots.delete(group);
+        }
+    }
+
     private void replayRecord(int group, DirectBuffer buffer, int offset, int length) {
         RaftGroup raftGroup = raftGroups.get(group);
         if (raftGroup == null) {
             throw new IllegalStateException("the write-ahead log holds shard " + group
                     + ", which the configuration lacks; the shard count is fixed when the cluster is created");
         }
-        raftGroup.replayRecord(buffer, offset, length);
+        replayedGroups.add(group);
+raftGroup.replayRecord(buffer, offset, length);
     }
 }

@@ -1,5 +1,8 @@
 package dev.mulberry.storage.wal;
 
+import dev.mulberry.storage.Quarantine;
+import java.util.List;
+import java.util.ArrayList;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
 import dev.mulberry.storage.StorageFile;
@@ -14,11 +17,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Start-up recovery: replays the longest intact prefix of the live segments and deletes whatever follows it.
+ * Start-up recovery: replays the longest intact prefix of the live segments and removes whatever follows it.
  *
  * <p>Only one write is ever in flight, so an invalid batch followed by a newer one is damage. An invalid last batch is
  * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
- * possible loss of the log's end, and the damage flag only informs the operator.
+ * possible loss of the log's end. Damage is recorded in the {@link PoolManifest} before any file is removed.
  *
  * <p>A file belongs to the log only if both its name and its contents say so. Any other file is left as it is.
  */
@@ -32,7 +35,8 @@ final class LogReplay {
     record Result(long firstLiveSegmentNumber, long lastSegmentNumber, long nextBatchNumber, boolean isDamaged) {}
 
     private final NavigableMap<Long, Segment> segments = new TreeMap<>();
-    private final FileSystem fileSystem;
+    private final List<String> obsoletePaths = new ArrayList<>();
+private final FileSystem fileSystem;
     private final SegmentFiles files;
     private final RecordHandler recordHandler;
     private final Runnable segmentEndHandler;
@@ -48,13 +52,13 @@ final class LogReplay {
 
     /** Replays the log and adds the files that remain to the pool. */
     Result replayLog() throws IOException {
-        for (String path : SegmentFiles.listPaths(fileSystem)) {
+        PoolManifest manifest = PoolManifest.readFrom(fileSystem);
+        List<String> paths = SegmentFiles.listPaths(fileSystem);
+        isDamaged = manifest.isDamaged() || paths.size() < manifest.fileCount() || sumFileBytes(paths) < manifest.totalBytes();
+        for (String path : paths) {
             identifyFile(path);
         }
-        if (segments.isEmpty()) {
-            return new Result(1, 0, 0, isDamaged);
-        }
-        long firstLiveNumber = segments.lastEntry().getValue().header.firstLiveSegmentNumber();
+        long firstLiveNumber = segments.isEmpty() ? 1 : segments.lastEntry().getValue().header.firstLiveSegmentNumber();
         long lastNumber = replayLiveSegments(firstLiveNumber);
         for (Map.Entry<Long, Segment> entry : segments.entrySet()) {
             Segment segment = entry.getValue();
@@ -62,10 +66,32 @@ final class LogReplay {
                 files.addExistingFile(segment.path, entry.getKey());
             } else {
                 isDamaged |= entry.getKey() > lastNumber + 1;
-                fileSystem.delete(segment.path);
+                obsoletePaths.add(segment.path);
             }
         }
+        removeObsoleteFiles();
         return new Result(firstLiveNumber, lastNumber, nextBatchNumber, isDamaged);
+    }
+
+    private long sumFileBytes(List<String> paths) throws IOException {
+        long totalBytes = 0;
+        for (String path : paths) {
+            try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+                totalBytes += file.getSizeBytes();
+            }
+        }
+        return totalBytes;
+    }
+
+    private void removeObsoleteFiles() throws IOException {
+        files.recordDamage(isDamaged);
+        for (String path : obsoletePaths) {
+            if (isDamaged) {
+                Quarantine.moveFile(fileSystem, path, path);
+            } else {
+                fileSystem.delete(path);
+            }
+        }
     }
 
     private void identifyFile(String path) throws IOException {
@@ -80,13 +106,13 @@ final class LogReplay {
         }
         if (start.length == 0) {
             // The process ended between the creation of this file and its first write.
-            fileSystem.delete(path);
+obsoletePaths.add(path);
         } else if (header == null) {
             LOGGER.warn("ignoring {}, which holds no batch of the write-ahead log and can be deleted", path);
         } else if (segments.putIfAbsent(header.segmentNumber(), new Segment(path, header)) != null) {
             // If it stayed, it could be replayed in place of a later segment that is given the same number.
-            LOGGER.warn("deleting {}, which is a second copy of segment {}", path, header.segmentNumber());
-            fileSystem.delete(path);
+            LOGGER.warn("removing {}, which is a second copy of segment {}", path, header.segmentNumber());
+obsoletePaths.add(path);
         }
     }
 

@@ -31,6 +31,7 @@ final class SegmentFiles implements Closeable {
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final FileSystem fileSystem;
+private boolean isDamaged;
 
     SegmentFiles(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -64,6 +65,13 @@ final class SegmentFiles implements Closeable {
             }
             file.sync();
         }
+        writeManifest();
+    }
+
+    /** Durably records whether the log is damaged, along with the files that are now in the pool. */
+    void recordDamage(boolean isDamaged) throws IOException {
+        this.isDamaged = isDamaged;
+        writeManifest();
     }
 
     /**
@@ -71,14 +79,31 @@ final class SegmentFiles implements Closeable {
      * otherwise a new one that grows as it is written.
      */
     StorageFile acquireFile(long segmentNumber, long firstProtectedNumber) throws IOException {
-        Entry entry = entries.getFirst().segmentNumber < firstProtectedNumber ? entries.removeFirst() : createFile();
+        boolean canReuseOldest = entries.getFirst().segmentNumber < firstProtectedNumber;
+        Entry entry = canReuseOldest ? entries.removeFirst() : createFile();
         entries.addLast(new Entry(entry.path, entry.file, segmentNumber));
+        if (!canReuseOldest) {
+            entry.file.sync();
+            writeManifest();
+        }
         return entry.file;
     }
 
     /** Returns the path of the file that {@link #acquireFile} returned last. */
     String getNewestPath() {
         return entries.getLast().path;
+    }
+
+    /** Requires that every file of the pool is synced. */
+    private void writeManifest() throws IOException {
+        long totalBytes = 0;
+        for (Entry entry : entries) {
+            totalBytes += entry.file.getSizeBytes();
+        }
+        PoolManifest manifest = new PoolManifest(entries.size(), totalBytes, isDamaged);
+        if (!manifest.equals(PoolManifest.readFrom(fileSystem))) {
+            manifest.writeTo(fileSystem);
+        }
     }
 
     private Entry createFile() throws IOException {

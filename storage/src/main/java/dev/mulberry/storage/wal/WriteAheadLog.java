@@ -1,5 +1,6 @@
 package dev.mulberry.storage.wal;
 
+import org.agrona.DirectBuffer;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.Closeable;
@@ -95,9 +96,31 @@ public final class WriteAheadLog implements Closeable {
         return SegmentFiles.listPaths(fileSystem);
     }
 
-    /** Returns whether replay found proof that durable records were lost. A lost end can leave no proof. */
+    /**
+     * Returns whether a replay since the last {@link #recordLoss} found proof that durable records were lost. A lost end can
+     * leave no proof.
+     */
     public boolean wasDamaged() {
         return wasDamaged;
+    }
+
+    /**
+     * Commits {@code lossRecord} for each of {@code groups}. Later starts replay those records, and no longer report the
+     * damage. Blocks, and is called before any other record is appended.
+     */
+    public void recordLoss(List<Integer> groups, DirectBuffer lossRecord) throws IOException {
+        if (!groups.isEmpty()) {
+            WalAppender appender = createAppender(() -> {});
+            groups.forEach(group -> appender.append(group, lossRecord, 0, lossRecord.capacity()));
+            while (writeBatch()) {
+                syncBatch();
+            }
+            appenders.remove(appender);
+            // The records count as replayed ones, and the writer expects to begin with an empty segment.
+            groups.forEach(group -> lastPositionsByGroup[group] = 0);
+            startNextSegment();
+        }
+        files.recordDamage(false);
     }
 
     /** Creates a loop's appender. The writer calls {@code durabilityListener} when its durable position advances. */
