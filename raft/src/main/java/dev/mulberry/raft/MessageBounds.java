@@ -1,10 +1,10 @@
 package dev.mulberry.raft;
 
-import dev.mulberry.raft.codec.LossRecordDecoder;
 import dev.mulberry.raft.codec.AcknowledgementDecoder;
 import dev.mulberry.raft.codec.AppendDecoder;
 import dev.mulberry.raft.codec.EntriesRecordDecoder;
 import dev.mulberry.raft.codec.HardStateRecordDecoder;
+import dev.mulberry.raft.codec.LossRecordDecoder;
 import dev.mulberry.raft.codec.MessageHeaderDecoder;
 import dev.mulberry.raft.codec.MetadataDecoder;
 import dev.mulberry.raft.codec.RecoveryRequestDecoder;
@@ -70,7 +70,7 @@ final class MessageBounds {
             case HardStateRecordDecoder.TEMPLATE_ID -> HardStateRecordDecoder.BLOCK_LENGTH;
             case EntriesRecordDecoder.TEMPLATE_ID -> EntriesRecordDecoder.BLOCK_LENGTH;
             case LossRecordDecoder.TEMPLATE_ID -> LossRecordDecoder.BLOCK_LENGTH;
-default -> Integer.MAX_VALUE;
+            default -> Integer.MAX_VALUE;
         };
     }
 }

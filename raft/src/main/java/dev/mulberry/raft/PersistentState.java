@@ -1,11 +1,11 @@
 package dev.mulberry.raft;
 
-import dev.mulberry.raft.codec.LossRecordDecoder;
-import dev.mulberry.raft.codec.LossRecordEncoder;
 import dev.mulberry.raft.codec.EntriesRecordDecoder;
 import dev.mulberry.raft.codec.EntriesRecordEncoder;
 import dev.mulberry.raft.codec.HardStateRecordDecoder;
 import dev.mulberry.raft.codec.HardStateRecordEncoder;
+import dev.mulberry.raft.codec.LossRecordDecoder;
+import dev.mulberry.raft.codec.LossRecordEncoder;
 import dev.mulberry.raft.codec.MessageHeaderEncoder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -37,8 +37,8 @@ final class PersistentState {
     private int votedFor = RaftGroup.NO_NODE;
     private SnapshotMetadata removal = SnapshotMetadata.EMPTY;
     private boolean logLost;
-private boolean writtenLogLost;
-private long hardStatePosition = Long.MIN_VALUE;
+    private boolean writtenLogLost;
+    private long hardStatePosition = Long.MIN_VALUE;
     private long durablePosition = Long.MIN_VALUE;
     private long writtenIndex;
     private long durableIndex;
@@ -199,11 +199,14 @@ private long hardStatePosition = Long.MIN_VALUE;
             case EntriesRecordDecoder.TEMPLATE_ID ->
                 replayEntries(new EntriesRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
             case LossRecordDecoder.TEMPLATE_ID -> {
- logLost = new LossRecordDecoder().wrapAndApplyHeader(record, offset, frame.header).lost() != 0;
- writtenLogLost = logLost;
- yield true;
-}
-default -> false;
+                logLost = new LossRecordDecoder()
+                                .wrapAndApplyHeader(record, offset, frame.header)
+                                .lost()
+                        != 0;
+                writtenLogLost = logLost;
+                yield true;
+            }
+            default -> false;
         };
     }
 
@@ -279,7 +282,10 @@ default -> false;
         }
 
         int encodeLoss(boolean lost) {
-            return new LossRecordEncoder().wrapAndApplyHeader(buffer, 0, header).lost((short) (lost ? 1 : 0)).limit();
+            return new LossRecordEncoder()
+                    .wrapAndApplyHeader(buffer, 0, header)
+                    .lost((short) (lost ? 1 : 0))
+                    .limit();
         }
 
         int encodeHardState(long term, int votedFor, SnapshotMetadata removal) {

@@ -108,7 +108,7 @@ final class ReplicaState {
         } while (!role.equals(polledRole));
         deadlineNanos = Math.min(deadlineNanos, registration.poll());
         recovery.updatePersistedLoss();
-if (!persistent.writeChanges()) {
+        if (!persistent.writeChanges()) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + settings.electionStaggerNanos());
         }
         discardOldEntries();

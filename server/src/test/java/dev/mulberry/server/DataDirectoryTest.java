@@ -49,7 +49,6 @@ class DataDirectoryTest {
                 .hasMessageContaining("belongs to");
     }
 
-
     /** Releases up to 0.5.0 start only if the file equals their own text, which has version 1. */
     @Test
     void raisesTheVersionSoThatEarlierReleasesRefuseTheDirectory() throws IOException {

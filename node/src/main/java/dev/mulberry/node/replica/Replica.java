@@ -99,7 +99,6 @@ public final class Replica implements ApplyScheduler.Backlog {
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
         this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
-        
     }
 
     /** Returns whether this replica leads, has applied every entry of earlier terms, and holds its whole history. */

@@ -1,9 +1,5 @@
 package dev.mulberry.node.replica;
 
-import java.util.Set;
-import java.util.TreeSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityFile;
 import dev.mulberry.node.runtime.NodeId;
@@ -19,9 +15,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The data directory that all replicas of a node share. A node starts in two steps: every replica loads its snapshot
@@ -30,12 +30,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class ReplicaStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
-private final FileSystem fileSystem;
+    private final FileSystem fileSystem;
     private final SnapshotStore snapshots;
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final Map<Integer, RaftGroup> raftGroups = new TreeMap<>();
-private final Set<Integer> replayedGroups = new TreeSet<>();
-private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
+    private final Set<Integer> replayedGroups = new TreeSet<>();
+    private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
 
     public ReplicaStorage(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -74,7 +74,8 @@ private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
     public WriteAheadLog openLog(long logBytes) throws IOException {
         WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, this::replayRecord);
         if (log.wasDamaged()) {
-            LOGGER.warn("The write-ahead log is damaged or incomplete. Every replica fetches the lost entries from its peers");
+            LOGGER.warn(
+                    "The write-ahead log is damaged or incomplete. Every replica fetches the lost entries from its peers");
         }
         recordLostLogs(log);
         hosts.forEach(host -> host.attachLog(log));
@@ -106,7 +107,8 @@ private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
         List<Integer> lostGroups = new ArrayList<>();
         raftGroups.forEach((group, raftGroup) -> {
             // Every checkpoint writes a record before its snapshot, so a snapshot without records has lost its log.
-            boolean isLost = log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
+            boolean isLost =
+                    log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
             // An empty log counts as lost without a record.
             if (isLost && raftGroup.getLastIndex() > 0) {
                 lostGroups.add(group);
@@ -127,6 +129,6 @@ private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
                     + ", which the configuration lacks; the shard count is fixed when the cluster is created");
         }
         replayedGroups.add(group);
-raftGroup.replayRecord(buffer, offset, length);
+        raftGroup.replayRecord(buffer, offset, length);
     }
 }

@@ -124,7 +124,8 @@ class LogLossScenarioTest extends Scenario {
     }
 
     private void tradeUntilEveryNodeHasASnapshot() {
-        while (!simulation.getNodes("a").stream().allMatch(node -> node.getDisk().exists("snapshots/0.snapshot"))) {
+        while (!simulation.getNodes("a").stream()
+                .allMatch(node -> node.getDisk().exists("snapshots/0.snapshot"))) {
             fillOrders(trader, 1);
         }
         fillOrders(trader, 20);

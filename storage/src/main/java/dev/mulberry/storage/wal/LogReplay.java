@@ -1,13 +1,13 @@
 package dev.mulberry.storage.wal;
 
-import dev.mulberry.storage.Quarantine;
-import java.util.List;
-import java.util.ArrayList;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.Quarantine;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,7 +36,7 @@ final class LogReplay {
 
     private final NavigableMap<Long, Segment> segments = new TreeMap<>();
     private final List<String> obsoletePaths = new ArrayList<>();
-private final FileSystem fileSystem;
+    private final FileSystem fileSystem;
     private final SegmentFiles files;
     private final RecordHandler recordHandler;
     private final Runnable segmentEndHandler;
@@ -54,11 +54,14 @@ private final FileSystem fileSystem;
     Result replayLog() throws IOException {
         PoolManifest manifest = PoolManifest.readFrom(fileSystem);
         List<String> paths = SegmentFiles.listPaths(fileSystem);
-        isDamaged = manifest.isDamaged() || paths.size() < manifest.fileCount() || sumFileBytes(paths) < manifest.totalBytes();
+        isDamaged = manifest.isDamaged()
+                || paths.size() < manifest.fileCount()
+                || sumFileBytes(paths) < manifest.totalBytes();
         for (String path : paths) {
             identifyFile(path);
         }
-        long firstLiveNumber = segments.isEmpty() ? 1 : segments.lastEntry().getValue().header.firstLiveSegmentNumber();
+        long firstLiveNumber =
+                segments.isEmpty() ? 1 : segments.lastEntry().getValue().header.firstLiveSegmentNumber();
         long lastNumber = replayLiveSegments(firstLiveNumber);
         for (Map.Entry<Long, Segment> entry : segments.entrySet()) {
             Segment segment = entry.getValue();
@@ -106,13 +109,13 @@ private final FileSystem fileSystem;
         }
         if (start.length == 0) {
             // The process ended between the creation of this file and its first write.
-obsoletePaths.add(path);
+            obsoletePaths.add(path);
         } else if (header == null) {
             LOGGER.warn("ignoring {}, which holds no batch of the write-ahead log and can be deleted", path);
         } else if (segments.putIfAbsent(header.segmentNumber(), new Segment(path, header)) != null) {
             // If it stayed, it could be replayed in place of a later segment that is given the same number.
             LOGGER.warn("removing {}, which is a second copy of segment {}", path, header.segmentNumber());
-obsoletePaths.add(path);
+            obsoletePaths.add(path);
         }
     }
 

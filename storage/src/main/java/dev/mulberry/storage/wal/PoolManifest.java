@@ -32,6 +32,8 @@ record PoolManifest(int fileCount, long totalBytes, boolean isDamaged) {
 
     void writeTo(FileSystem fileSystem) throws IOException {
         FORMAT.replaceFile(
-                fileSystem, PATH, fields -> fields.putInt(fileCount).putLong(totalBytes).put((byte) (isDamaged ? 1 : 0)));
+                fileSystem,
+                PATH,
+                fields -> fields.putInt(fileCount).putLong(totalBytes).put((byte) (isDamaged ? 1 : 0)));
     }
 }

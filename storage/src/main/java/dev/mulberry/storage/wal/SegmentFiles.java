@@ -31,7 +31,7 @@ final class SegmentFiles implements Closeable {
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final FileSystem fileSystem;
-private boolean isDamaged;
+    private boolean isDamaged;
 
     SegmentFiles(FileSystem fileSystem) {
         this.fileSystem = fileSystem;

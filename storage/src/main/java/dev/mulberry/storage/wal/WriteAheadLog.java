@@ -1,6 +1,5 @@
 package dev.mulberry.storage.wal;
 
-import org.agrona.DirectBuffer;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.Closeable;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**

@@ -50,7 +50,8 @@ class WriteAheadLogTest {
             run.commitRecords(0, 20);
         }
 
-        assertThat(disk.getUsedBytes()).isEqualTo(SEGMENT_COUNT * SEGMENT_BYTES + disk.getContents("wal/manifest").length);
+        assertThat(disk.getUsedBytes())
+                .isEqualTo(SEGMENT_COUNT * SEGMENT_BYTES + disk.getContents("wal/manifest").length);
         assertThat(new LogFixture(disk).replayedSerials)
                 .containsSequence(listSerials(1980, 2000))
                 .hasSizeLessThan(40);
