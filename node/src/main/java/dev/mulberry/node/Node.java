@@ -9,6 +9,7 @@ import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.feed.ReadScheduler;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
+import dev.mulberry.node.identity.PeerAdmission;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityGuard;
 import dev.mulberry.node.placement.PlacementService;
@@ -51,6 +52,7 @@ public final class Node {
     private final List<ClientAcceptor> gatewayLoops = new ArrayList<>();
     private final SiteLinkTable siteLinks = new SiteLinkTable();
     private final SiteIdentityGuard identityGuard;
+    private final PeerAdmission admission;
     private final ReplicaStorage storage;
     private final ControlLoop controlLoop;
     private final WriteAheadLog writeAheadLog;
@@ -84,6 +86,8 @@ public final class Node {
             addGatewayLoop(runtime.getLoopContext(Address.ofGateway(nodeId, index)));
         }
         writeAheadLog = storage.openLog(settings.logBytes());
+        admission = new PeerAdmission(context, identityGuard, controlContext.getTimeSource());
+        controlLoop.addProblemSource(admission.getRefusedPeers()::listProblems);
     }
 
     /**
@@ -122,6 +126,10 @@ public final class Node {
         return identityGuard;
     }
 
+    public PeerAdmission getAdmission() {
+        return admission;
+    }
+
     public ReplicaStatusTable getReplicaStatuses() {
         return statuses;
     }
@@ -136,6 +144,7 @@ public final class Node {
         return replicas.size() == context.getTopology().getGroups().length
                 && context.getReferenceData().isLoaded()
                 && !context.getReferenceData().isOwnInstallationRetired()
+                && !context.isSiteReplaced()
                 && context.getClockGuard().hasReference()
                 && replicas.stream()
                         .filter(ReplicaStatus::member)

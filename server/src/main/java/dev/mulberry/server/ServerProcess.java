@@ -140,6 +140,7 @@ public final class ServerProcess {
                     server.getNode().getContext(), server.getLoops().createBusyShareMeter());
             while (true) {
                 loadLogger.logChanges(timeSource.getMonotonicNanos());
+                server.requireUniqueProcess();
                 checkNode(server.getNode(), warmUp.isAlive());
                 engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);

@@ -31,6 +31,16 @@ public record SiteIdentity(int incarnation, long bootstrapId) {
         return bootstrapId != NO_BOOTSTRAP_ID;
     }
 
+    /** A replacement that release 0.1.0 created is {@link #UNRECORDED} too, so only {@code replacementSeen} outdates that identity. */
+    boolean isReplacedBy(int currentIncarnation, boolean replacementSeen) {
+        return !equals(UNKNOWN) && incarnation < currentIncarnation && (replacementSeen || !equals(UNRECORDED));
+    }
+
+    String describeReplacement(int currentIncarnation) {
+        return "its data directory belongs to " + this + " of the site, which incarnation " + currentIncarnation
+                + " has replaced. Stop the process, and empty the outdated directory.";
+    }
+
     @Override
     public String toString() {
         return "incarnation " + incarnation

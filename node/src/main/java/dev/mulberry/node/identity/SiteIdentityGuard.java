@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * SiteIdentity}. A node on a foreign data directory is thus isolated, never completes Raft's recovery, and serves nobody.
  *
  * <p>A node with an incomplete identity has no replicated data yet. It adopts, once and durably, the identity of the
- * newest incarnation among its peers. Thread-safe.
+ * newest incarnation among its peers, unless another site reports a later one. Thread-safe.
  */
 public final class SiteIdentityGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityGuard.class);
@@ -31,6 +31,8 @@ public final class SiteIdentityGuard {
     private final Map<Integer, SiteIdentity> identitiesByPeerId = new TreeMap<>();
     private volatile SiteIdentity identity;
     private volatile List<String> problems = List.of();
+    private volatile int reportedIncarnation = PeerIdentity.UNKNOWN_INCARNATION;
+    private boolean hasOtherSiteReported;
     private long surveyDeadlineNanos;
 
     /** Reads the data directory, which blocks. Call it before anything else writes there. */
@@ -51,11 +53,19 @@ public final class SiteIdentityGuard {
         return problems;
     }
 
-    /** Returns whether messages may pass to and from {@code peerId}. Blocks while an adopted identity is written. */
-    public synchronized boolean admitPeer(int peerId, SiteIdentity peerIdentity) throws IOException {
+    /** Returns the highest incarnation of this site that another site has reported, directly or through a peer. */
+    int getReportedIncarnation() {
+        return reportedIncarnation;
+    }
+
+    /** Returns whether {@code peerId} belongs to the same creation of this site. Blocks while an adopted identity is written. */
+    synchronized boolean admitPeer(int peerId, PeerIdentity peer) throws IOException {
+        recordIncarnation(peer);
         if (NodeId.getSite(peerId) != node.getSite()) {
-            return true;
+            hasOtherSiteReported |= peer.receiverIncarnation() != PeerIdentity.UNKNOWN_INCARNATION;
+            return false;
         }
+        SiteIdentity peerIdentity = peer.site();
         if (identitiesByPeerId.isEmpty()) {
             surveyDeadlineNanos = timeSource.getMonotonicNanos() + SURVEY_TIMEOUT_NANOS;
         }
@@ -68,9 +78,22 @@ public final class SiteIdentityGuard {
         return identity.isComplete() && identity.equals(peerIdentity);
     }
 
+    private void recordIncarnation(PeerIdentity peer) {
+        if (peer.receiverIncarnation() > reportedIncarnation) {
+            reportedIncarnation = peer.receiverIncarnation();
+        }
+        if (!node.isSiteReplaced() && identity.isReplacedBy(peer.receiverIncarnation(), peer.replacementSeen())) {
+            node.markSiteReplaced();
+            publishProblems();
+        }
+    }
+
     private void adoptIdentityIfDue() throws IOException {
         int peerCount = node.getTopology().getNodeIds(node.getSite()).size() - 1;
-        if (identitiesByPeerId.size() < peerCount && timeSource.getMonotonicNanos() < surveyDeadlineNanos) {
+        boolean awaitsOtherSite =
+                identity.equals(SiteIdentity.UNKNOWN) && node.getTopology().getSiteCount() > 1 && !hasOtherSiteReported;
+        if ((identitiesByPeerId.size() < peerCount || awaitsOtherSite)
+                && timeSource.getMonotonicNanos() < surveyDeadlineNanos) {
             return;
         }
         int incarnation = identity.equals(SiteIdentity.UNKNOWN)
@@ -81,6 +104,7 @@ public final class SiteIdentityGuard {
                 : identity.incarnation();
         List<SiteIdentity> candidates = identitiesByPeerId.values().stream()
                 .filter(candidate -> candidate.isComplete() && candidate.incarnation() == incarnation)
+                .filter(candidate -> !candidate.isReplacedBy(reportedIncarnation, /* replacementSeen= */ false))
                 .distinct()
                 .toList();
         if (candidates.size() == 1) {
@@ -95,8 +119,11 @@ public final class SiteIdentityGuard {
         }
     }
 
-    private void publishProblems() {
-        List<String> current = identity.isComplete()
+    private List<String> findProblems() {
+        if (node.isSiteReplaced()) {
+            return List.of(identity.describeReplacement(reportedIncarnation));
+        }
+        return identity.isComplete()
                 ? identitiesByPeerId.entrySet().stream()
                         .filter(peer -> isConflict(peer.getValue()))
                         .map(peer -> describeConflict(peer.getKey(), peer.getValue()))
@@ -106,6 +133,10 @@ public final class SiteIdentityGuard {
                                 + NodeId.formatName(node.getTopology()
                                         .getNodeIds(node.getSite())
                                         .getFirst()) + ".");
+    }
+
+    private void publishProblems() {
+        List<String> current = findProblems();
         current.stream()
                 .filter(problem -> !problems.contains(problem))
                 .forEach(problem -> LOGGER.warn("Node {}: {}", NodeId.formatName(node.getNodeId()), problem));

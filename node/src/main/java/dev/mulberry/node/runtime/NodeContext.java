@@ -23,6 +23,7 @@ public final class NodeContext {
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
     private volatile int siteIncarnation;
+    private volatile boolean siteReplaced;
     private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
     private volatile boolean rulesVersionReported;
     private volatile SecretHash operatorSecretHash;
@@ -62,6 +63,15 @@ public final class NodeContext {
 
     public void setSiteIncarnation(int siteIncarnation) {
         this.siteIncarnation = siteIncarnation;
+    }
+
+    /** Returns whether another site has reported a later incarnation of this node's site. */
+    public boolean isSiteReplaced() {
+        return siteReplaced;
+    }
+
+    public void markSiteReplaced() {
+        siteReplaced = true;
     }
 
     /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */

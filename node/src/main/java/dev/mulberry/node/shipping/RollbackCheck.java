@@ -55,7 +55,9 @@ final class RollbackCheck {
         if (group.isRollbackPossible() && !hasConflict && !isAwaited(links.first()) && !isAwaited(links.second())) {
             group.confirmNoRollback();
         }
-        boolean isRejected = reportsRetirement(links.first()) || reportsRetirement(links.second());
+        boolean isRejected = shard.getNodeContext().isSiteReplaced()
+                || reportsRetirement(links.first())
+                || reportsRetirement(links.second());
         hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected;
         shard.setOriginLogVerified(hasPassed);
     }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Carries orders to retire and replace sites into a shard's command log.
  *
  * <p>Orders about another site come from reference data. This site takes its incarnation from its data directories, and
- * learns of its retirement from the other sites' heartbeats, which are the one thing that a retired site still receives.
+ * learns of its retirement from the other sites' heartbeats or, once it is replaced, from their refusal of its connections.
  */
 final class SiteMembership {
     private static final Logger LOG = LoggerFactory.getLogger(SiteMembership.class);
@@ -82,7 +82,7 @@ final class SiteMembership {
         }
         boolean hasPeerAnswered = peer.hasAnswered() && !peer.isRetired(engine);
         SiteProgress view = peer.getView(localSite);
-        if (hasPeerAnswered && view.isRetired(incarnation)) {
+        if (shard.getNodeContext().isSiteReplaced() || (hasPeerAnswered && view.isRetired(incarnation))) {
             LOG.error(
                     "Shard {} stops filling: incarnation {} of this site has been retired",
                     shard.getShardId(),

@@ -43,6 +43,10 @@ public record Readiness(boolean ready, String description) {
         if (!identityProblems.isEmpty()) {
             return notReady(identityProblems.getFirst());
         }
+        List<String> refusals = node.getAdmission().getRefusedPeers().listProblems();
+        if (!refusals.isEmpty() && !node.getContext().getReferenceData().isLoaded()) {
+            return notReady(refusals.getFirst());
+        }
         if (!node.getContext().getClockGuard().hasReference()) {
             return notReady("waiting for reference time from the other nodes or the NTP servers");
         }

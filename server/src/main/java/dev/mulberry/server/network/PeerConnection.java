@@ -1,7 +1,11 @@
 package dev.mulberry.server.network;
 
+import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.identity.ProcessFence;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.server.loop.LoopCounts;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
@@ -30,12 +34,16 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     private final int remoteAddress;
     private final String remoteKeyHash;
     private final LoopCounts remoteLoopCounts;
+    private final long remoteGeneration;
+    private final ProcessFence fence;
+    private final boolean sameSite;
     private final boolean outbound;
     private final LongAdder sentBytes;
     private final int timeoutCheckCount;
     private final Runnable flush = this::flushOutput;
     private final MutableDirectBuffer output = new ExpandableArrayBuffer();
     private int outputLength;
+    private GenerationTable sentTable = GenerationTable.EMPTY;
 
     /** The start of a frame whose end has not arrived. */
     private final MutableDirectBuffer partialInput = new ExpandableArrayBuffer();
@@ -51,15 +59,18 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
             PeerTransport transport,
             int remoteAddress,
             String remoteKeyHash,
-            LoopCounts remoteLoopCounts,
+            PeerHello hello,
+            ProcessFence fence,
             boolean outbound) {
         super(transport.getThread());
         this.transport = transport;
         this.remoteAddress = remoteAddress;
         this.remoteKeyHash = remoteKeyHash;
-        this.remoteLoopCounts = remoteLoopCounts;
+        this.remoteLoopCounts = hello.loopCounts();
+        this.remoteGeneration = hello.getGeneration(Address.getNodeId(remoteAddress));
+        this.fence = fence;
         this.outbound = outbound;
-        boolean sameSite = Address.getSite(remoteAddress) == Address.getSite(thread.getAddress());
+        sameSite = Address.getSite(remoteAddress) == Address.getSite(thread.getAddress());
         sentBytes = transport.getCounters().getCounter(sameSite ? "site_bytes_sent" : "wan_bytes_sent");
         timeoutCheckCount = sameSite ? SITE_TIMEOUT_CHECK_COUNT : WAN_TIMEOUT_CHECK_COUNT;
     }
@@ -70,10 +81,20 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     void sendMessage(int source, int destination, DirectBuffer buffer, int offset, int length) {
+        if (sameSite && !fence.isCurrent(sentTable)) {
+            sentTable = fence.getTable();
+            byte[] table = ByteBufUtil.getBytes(GenerationTableCodec.encodeTable(sentTable, Unpooled.buffer()));
+            appendFrame(
+                    source, destination, PeerFrames.GENERATION_TABLE_FLAG, new UnsafeBuffer(table), 0, table.length);
+        }
+        appendFrame(source, destination, 0, buffer, offset, length);
+    }
+
+    private void appendFrame(int source, int destination, int flag, DirectBuffer buffer, int offset, int length) {
         if (outputLength == 0) {
             thread.scheduleFlush(flush);
         }
-        PeerFrames.writeHeader(output, outputLength, source, destination, length);
+        PeerFrames.writeHeader(output, outputLength, source, destination, flag | length);
         output.putBytes(outputLength + PeerFrames.HEADER_BYTES, buffer, offset, length);
         outputLength += PeerFrames.HEADER_BYTES + length;
         if (outputLength >= MAX_BATCH_BYTES) {
@@ -81,9 +102,9 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         }
     }
 
-    /** Sends a keepalive if the connection is idle. Closes it if its key is revoked, or nothing arrives, as on a cut link. */
+    /** Sends a keepalive if the connection is idle. Closes it if its key is revoked, its process is superseded, or nothing arrives. */
     void checkLiveness() {
-        if (transport.isKeyRevoked(remoteKeyHash)) {
+        if (transport.isKeyRevoked(remoteKeyHash) || !isProcessAdmitted()) {
             close();
         } else if (++checksSinceRead == timeoutCheckCount) {
             transport.getCounters().getCounter("peer_connections_timed_out").increment();
@@ -95,6 +116,9 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
 
     @Override
     public void onFrame(int sourceEndpoint, int destinationEndpoint, DirectBuffer buffer, int offset, int length) {
+        if (!isProcessAdmitted()) {
+            return;
+        }
         thread.receiveMessage(
                 Address.ofEndpoint(Address.getNodeId(remoteAddress), sourceEndpoint),
                 Address.ofEndpoint(Address.getNodeId(thread.getAddress()), destinationEndpoint),
@@ -104,7 +128,18 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     @Override
+    public void onGenerationTable(GenerationTable table) {
+        if (sameSite) {
+            fence.mergeTable(table);
+        }
+    }
+
+    @Override
     void attachToLoop() {
+        if (!isProcessAdmitted()) {
+            close();
+            return;
+        }
         transport.setLoopCounts(Address.getNodeId(remoteAddress), remoteLoopCounts);
         transport.getLink(remoteAddress).addConnection(this);
     }
@@ -129,6 +164,10 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     @Override
     void detachFromLoop() {
         transport.getLink(remoteAddress).removeConnection(this);
+    }
+
+    private boolean isProcessAdmitted() {
+        return fence.admitsProcess(Address.getNodeId(remoteAddress), remoteGeneration);
     }
 
     private void readFrames(DirectBuffer buffer, int start, int end) throws ProtocolException {

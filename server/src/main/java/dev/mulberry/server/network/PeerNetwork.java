@@ -1,7 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.node.identity.SiteIdentity;
-import dev.mulberry.node.identity.SiteIdentityGuard;
+import dev.mulberry.node.identity.PeerAdmission;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.NodeId;
@@ -20,12 +19,17 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,19 +40,25 @@ import org.slf4j.event.Level;
  *
  * <p>A connection reaches a loop only if the other side has a certificate of the cluster's authority, the node that
  * the certificate names is in the {@link PeerDirectory}, its key is not revoked, and both agree on the number of sites
- * and shards. Until then the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate. Two nodes of
- * one site must also pass the {@link SiteIdentityGuard}, after both have sent their hello.
+ * and shards. Until then the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate. Both sides
+ * must also pass the {@link PeerAdmission} and, within a site, the {@link DuplicateDetector}. The hello tells a refused peer why.
  */
 public final class PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
 
+    /** A refused duplicate exits at once, so {@code status} would otherwise never show it. */
+    private static final Duration DUPLICATE_REPORT_DURATION = Duration.ofSeconds(60);
+
+    private final long processId = new SecureRandom().nextLong();
+    private final DuplicateDetector duplicates = new DuplicateDetector(this::probeAddress);
     private final LoopGroup loops;
     private final HandshakeGroup handshakes;
     private final NodeTls tls;
     private final PeerDirectory directory;
-    private final SiteIdentityGuard identityGuard;
+    private final PeerAdmission admission;
     private final LongAdder rejectedConnections;
     private final Map<Integer, PeerTransport> transportsByAddress = new HashMap<>();
+    private volatile int duplicateReporterId = NodeId.NONE;
 
     /** Gives each thread of {@code loops}, which have not started yet, its transport to other nodes. */
     public PeerNetwork(
@@ -56,13 +66,13 @@ public final class PeerNetwork {
             HandshakeGroup handshakes,
             NodeTls tls,
             PeerDirectory directory,
-            SiteIdentityGuard identityGuard,
+            PeerAdmission admission,
             Counters counters) {
         this.loops = loops;
         this.handshakes = handshakes;
         this.tls = tls;
         this.directory = directory;
-        this.identityGuard = identityGuard;
+        this.admission = admission;
         rejectedConnections = counters.getCounter("peer_connections_rejected");
         for (LoopThread thread : loops.getThreads()) {
             PeerTransport transport = new PeerTransport(this, thread, counters);
@@ -76,6 +86,11 @@ public final class PeerNetwork {
         return handshakes.listen(address, tls.inboundPeerContext(), _ -> new InboundHandshake());
     }
 
+    /** Returns a peer that has refused this process because another one answers at this node's address. */
+    public OptionalInt findDuplicateReporter() {
+        return duplicateReporterId == NodeId.NONE ? OptionalInt.empty() : OptionalInt.of(duplicateReporterId);
+    }
+
     Topology getTopology() {
         return directory.getTopology();
     }
@@ -87,19 +102,32 @@ public final class PeerNetwork {
     /** Ends, on the link's thread, in {@link PeerLink#addConnection} or {@link PeerLink#onConnectFailed}. */
     void openConnection(PeerTransport transport, PeerLink link) {
         OutboundHandshake handshake = new OutboundHandshake(transport, link);
+        connectToNode(Address.getNodeId(link.getRemoteAddress()), handshake, handshake::reportFailure);
+    }
+
+    private CompletableFuture<Long> probeAddress(int nodeId) {
+        ProbeHandshake handshake = new ProbeHandshake(nodeId);
+        connectToNode(nodeId, handshake, handshake.listenerId::completeExceptionally);
+        return handshake.listenerId;
+    }
+
+    private void connectToNode(int nodeId, Handshake handshake, Consumer<Throwable> onLookupFailure) {
         // A slow name lookup must not delay other handshakes.
         handshakes.startBlockingTask(() -> {
-            Optional<InetSocketAddress> address = directory.findPeerAddress(Address.getNodeId(link.getRemoteAddress()));
+            Optional<InetSocketAddress> address = directory.findPeerAddress(nodeId);
             if (address.isPresent() && !address.get().isUnresolved()) {
                 handshakes.connect(address.get(), tls.outboundPeerContext(), handshake);
             } else {
-                handshake.reportFailure(new UnknownHostException(
+                onLookupFailure.accept(new UnknownHostException(
                         address.map(InetSocketAddress::getHostString).orElse("not in the cluster file")));
             }
         });
     }
 
-    private void sendHello(Channel channel, int source, int destination) {
+    private void sendHello(Channel channel, int source, int destination, PeerHello.Purpose purpose) {
+        boolean hasIdentity = Address.getSite(source) == Address.getSite(destination)
+                || NodeTls.PEER_PROTOCOL.equals(
+                        channel.pipeline().get(SslHandler.class).applicationProtocol());
         Topology topology = getTopology();
         PeerHello hello = new PeerHello(
                 topology.getSiteCount(),
@@ -107,7 +135,10 @@ public final class PeerNetwork {
                 Address.getEndpoint(source),
                 Address.getEndpoint(destination),
                 loops.getLoopCounts(),
-                Address.getSite(source) == Address.getSite(destination) ? identityGuard.getIdentity() : null);
+                hasIdentity
+                        ? new PeerHello.Sender(
+                                purpose, processId, admission.createIdentity(Address.getNodeId(destination)))
+                        : null);
         var _ = channel.writeAndFlush(hello.encode(channel.alloc().buffer()), channel.voidPromise());
     }
 
@@ -143,14 +174,26 @@ public final class PeerNetwork {
         return nodeId;
     }
 
+    private void requirePeer(Channel channel, int expectedNodeId) throws IOException {
+        int nodeId = authenticatePeer(channel);
+        if (nodeId != expectedNodeId) {
+            throw new ProtocolException(
+                    "the certificate at " + channel.remoteAddress() + " names " + NodeId.formatName(nodeId));
+        }
+    }
+
+    private boolean isOwnSite(int nodeId) {
+        return NodeId.getSite(nodeId) == NodeId.getSite(loops.getNodeId());
+    }
+
     private boolean admitPeer(int nodeId, PeerHello hello) throws IOException {
-        SiteIdentity identity = hello.identity();
-        if (identity == null && NodeId.getSite(nodeId) == NodeId.getSite(loops.getNodeId())) {
+        PeerHello.Sender sender = hello.sender();
+        if (sender == null && isOwnSite(nodeId)) {
             throw new ProtocolException(
                     NodeId.formatName(nodeId)
                             + " runs release 0.1.0, which cannot apply this release's log entries; upgrade all nodes of the site together");
         }
-        return identity == null || identityGuard.admitPeer(nodeId, identity);
+        return sender == null || admission.admitPeer(nodeId, sender.identity());
     }
 
     /** A peer that restarted with fewer loops may be asked for one that is gone. Its hello corrects the caller. */
@@ -161,6 +204,8 @@ public final class PeerNetwork {
     }
 
     private final class InboundHandshake extends Handshake {
+        private boolean hasReadHello;
+
         @Override
         void onTlsEstablished(Channel channel) throws IOException {
             authenticatePeer(channel);
@@ -168,14 +213,62 @@ public final class PeerNetwork {
 
         @Override
         void onInput(Channel channel, ByteBuf input) throws IOException {
-            if (!PeerHello.isReadable(input)) {
+            if (hasReadHello || !PeerHello.isReadable(input)) {
                 return;
             }
+            hasReadHello = true;
             PeerHello hello = readHello(input);
-            int remoteAddress = Address.ofEndpoint(authenticatePeer(channel), hello.sourceEndpoint());
+            int nodeId = authenticatePeer(channel);
+            PeerHello.Sender sender = hello.sender();
+            if (sender == null || !isOwnSite(nodeId)) {
+                acceptHello(channel, nodeId, hello);
+            } else if (sender.purpose() == PeerHello.Purpose.PROBE) {
+                answerAndClose(channel, nodeId, PeerHello.Purpose.PROBE);
+            } else {
+                var _ = duplicates
+                        .checkProcess(nodeId, sender.processId())
+                        .thenAcceptAsync(
+                                isDuplicate -> onDuplicateCheck(channel, nodeId, hello, isDuplicate),
+                                channel.eventLoop());
+            }
+        }
+
+        private void onDuplicateCheck(Channel channel, int nodeId, PeerHello hello, boolean isDuplicate) {
+            if (!channel.isActive()) {
+                return;
+            }
+            try {
+                if (isDuplicate) {
+                    refuseDuplicate(channel, nodeId);
+                } else {
+                    acceptHello(channel, nodeId, hello);
+                }
+            } catch (IOException | RuntimeException e) {
+                failHandshake(channel, e);
+            }
+        }
+
+        private void refuseDuplicate(Channel channel, int nodeId) {
+            admission
+                    .getRefusedPeers()
+                    .recordRefusal(
+                            "in the last minute it refused a second process named " + NodeId.formatName(nodeId)
+                                    + ", on host " + ((InetSocketAddress) channel.remoteAddress()).getHostString()
+                                    + ". Disable the service on that host.",
+                            DUPLICATE_REPORT_DURATION);
+            answerAndClose(channel, nodeId, PeerHello.Purpose.REFUSE_DUPLICATE);
+        }
+
+        private void answerAndClose(Channel channel, int nodeId, PeerHello.Purpose purpose) {
+            sendHello(channel, Address.ofControl(loops.getNodeId()), Address.ofControl(nodeId), purpose);
+            var _ = channel.close();
+        }
+
+        private void acceptHello(Channel channel, int nodeId, PeerHello hello) throws IOException {
+            int remoteAddress = Address.ofEndpoint(nodeId, hello.sourceEndpoint());
             int localAddress = Address.ofEndpoint(loops.getNodeId(), hello.destinationEndpoint());
-            boolean isAdmitted = admitPeer(Address.getNodeId(remoteAddress), hello);
-            sendHello(channel, localAddress, remoteAddress);
+            boolean isAdmitted = admitPeer(nodeId, hello);
+            sendHello(channel, localAddress, remoteAddress, PeerHello.Purpose.CONNECT);
             if (!isAdmitted) {
                 // This is routine while a new node adopts its identity, and the guard reports real conflicts.
                 var _ = channel.close();
@@ -186,7 +279,8 @@ public final class PeerNetwork {
                     transportsByAddress.get(loops.getThread(localAddress).getAddress()));
             handOver(
                     channel,
-                    new PeerConnection(transport, remoteAddress, hashPeerKey(channel), hello.loopCounts(), false));
+                    new PeerConnection(
+                            transport, remoteAddress, hashPeerKey(channel), hello, admission.getFence(), false));
         }
 
         @Override
@@ -198,6 +292,38 @@ public final class PeerNetwork {
             // Anyone who reaches the port can cause this, so the warnings become exponentially rarer.
             LOGGER.atLevel(Long.bitCount(rejectedConnections.sum()) == 1 ? Level.WARN : Level.DEBUG)
                     .log("rejected a peer connection from {}: {}", channel.remoteAddress(), cause.toString());
+        }
+    }
+
+    private final class ProbeHandshake extends Handshake {
+        final CompletableFuture<Long> listenerId = new CompletableFuture<>();
+        private final int nodeId;
+
+        ProbeHandshake(int nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        @Override
+        void onTlsEstablished(Channel channel) throws IOException {
+            requirePeer(channel, nodeId);
+            sendHello(
+                    channel, Address.ofControl(loops.getNodeId()), Address.ofControl(nodeId), PeerHello.Purpose.PROBE);
+        }
+
+        @Override
+        void onInput(Channel channel, ByteBuf input) throws IOException {
+            if (PeerHello.isReadable(input)) {
+                PeerHello.Sender sender = readHello(input).sender();
+                if (sender != null) {
+                    listenerId.complete(sender.processId());
+                }
+                var _ = channel.close();
+            }
+        }
+
+        @Override
+        void onFailure(Channel channel, Throwable cause) {
+            listenerId.completeExceptionally(cause);
         }
     }
 
@@ -214,16 +340,13 @@ public final class PeerNetwork {
 
         @Override
         void onTlsEstablished(Channel channel) throws IOException {
-            int nodeId = authenticatePeer(channel);
-            if (nodeId != Address.getNodeId(remoteAddress)) {
-                throw new ProtocolException(
-                        "the certificate at " + channel.remoteAddress() + " names " + NodeId.formatName(nodeId));
-            }
+            requirePeer(channel, Address.getNodeId(remoteAddress));
             int localAddress = transport.getThread().getAddress();
             sendHello(
                     channel,
                     Address.isBulk(remoteAddress) ? Address.toBulk(localAddress) : localAddress,
-                    remoteAddress);
+                    remoteAddress,
+                    PeerHello.Purpose.CONNECT);
         }
 
         @Override
@@ -232,14 +355,25 @@ public final class PeerNetwork {
                 return;
             }
             PeerHello hello = readHello(input);
+            PeerHello.Sender sender = hello.sender();
+            if (sender != null) {
+                if (sender.purpose() == PeerHello.Purpose.REFUSE_DUPLICATE) {
+                    duplicateReporterId = Address.getNodeId(remoteAddress);
+                    throw new ProtocolException("another process answers at this node's address");
+                }
+                duplicates.recordListener(Address.getNodeId(remoteAddress), sender.processId());
+            }
             if (!admitPeer(Address.getNodeId(remoteAddress), hello)) {
                 throw new ProtocolException(
-                        "the site identities of the two data directories differ or are not known yet");
+                        "the site identities of the two data directories differ or are not known yet, or one of the processes is refused");
             }
             LoopCounts loopCounts = hello.loopCounts();
             transport.getThread().execute(() -> transport.setLoopCounts(Address.getNodeId(remoteAddress), loopCounts));
             requireLoop(loopCounts, remoteAddress);
-            handOver(channel, new PeerConnection(transport, remoteAddress, hashPeerKey(channel), loopCounts, true));
+            handOver(
+                    channel,
+                    new PeerConnection(
+                            transport, remoteAddress, hashPeerKey(channel), hello, admission.getFence(), true));
         }
 
         @Override

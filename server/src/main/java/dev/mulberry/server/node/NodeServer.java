@@ -6,6 +6,8 @@ import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.loop.LogWriter;
 import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.loop.LoopGroup;
@@ -17,6 +19,7 @@ import dev.mulberry.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /** One {@link Node} with its threads and sockets. */
@@ -47,7 +50,7 @@ public final class NodeServer {
         Counters counters = node.getContext().getCounters();
         logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());
         peers = new PeerNetwork(
-                loops, environment.handshakes(), tls, environment.peerDirectory(), node.getIdentityGuard(), counters);
+                loops, environment.handshakes(), tls, environment.peerDirectory(), node.getAdmission(), counters);
         clients = new ClientListener(loops, counters);
     }
 
@@ -69,6 +72,27 @@ public final class NodeServer {
     /** Returns the bound address. */
     public InetSocketAddress listenForClients(InetSocketAddress address) throws IOException {
         return clients.listen(environment.handshakes(), address, tls.clientListenerContext());
+    }
+
+    /**
+     * Throws if another process has this node's name.
+     *
+     * @throws ConfigurationException if that process answers at the node's address, so that a restart would be refused too
+     * @throws IllegalStateException if it started later. It may have ended since, which a restart finds out
+     */
+    public void requireUniqueProcess() {
+        String name = NodeId.formatName(loops.getNodeId());
+        OptionalInt reporterId = peers.findDuplicateReporter();
+        if (reporterId.isPresent()) {
+            throw new ConfigurationException(
+                    NodeId.formatName(reporterId.getAsInt())
+                            + " refuses this process, because another process answers at the address of " + name
+                            + ". If this host has been replaced, disable its service. Otherwise stop the other process, or correct the address in every cluster file");
+        }
+        if (node.getAdmission().getFence().isLocalProcessSuperseded()) {
+            throw new IllegalStateException(
+                    "the site refuses this process, because it has admitted a later process named " + name);
+        }
     }
 
     /** Stops as a crash would, with no final write. The listeners close with the environment's handshake threads. */

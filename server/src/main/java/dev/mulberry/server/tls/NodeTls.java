@@ -3,6 +3,7 @@ package dev.mulberry.server.tls;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,6 +23,14 @@ public record NodeTls(
         SslContext inboundPeerContext,
         SslContext outboundPeerContext,
         Instant certificateExpiry) {
+    /** The ALPN name by which two nodes agree on a hello with their identities. Releases up to 0.5.0 negotiate none. */
+    public static final String PEER_PROTOCOL = "mulberry-peer/4";
+
+    private static final ApplicationProtocolConfig PEER_PROTOCOLS = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            PEER_PROTOCOL);
 
     /**
      * Reads the certificate and key of {@code node}.
@@ -39,11 +48,13 @@ public record NodeTls(
                     buildContext(SslContextBuilder.forServer(certificateFile, keyFile)),
                     buildContext(SslContextBuilder.forServer(certificateFile, keyFile)
                             .trustManager(authorityFile)
+                            .applicationProtocolConfig(PEER_PROTOCOLS)
                             .clientAuth(ClientAuth.REQUIRE)),
                     // A peer is identified by the node name in its certificate, because nodes can share a host.
                     buildContext(SslContextBuilder.forClient()
                             .keyManager(certificateFile, keyFile)
                             .trustManager(authorityFile)
+                            .applicationProtocolConfig(PEER_PROTOCOLS)
                             .endpointIdentificationAlgorithm(null)),
                     certificate.getNotAfter().toInstant());
         } catch (SSLException | IllegalArgumentException e) {

@@ -2,6 +2,8 @@ package dev.mulberry.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.identity.PeerIdentity;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Topology;
@@ -301,7 +303,16 @@ class NetworkTest {
 
     private static byte[] encodeHelloAndMessage() {
         int endpoint = Address.getEndpoint(A1_CONTROL);
-        ByteBuf bytes = new PeerHello(1, 64, endpoint, endpoint, new LoopCounts(1, 1), SiteIdentity.UNRECORDED)
+        ByteBuf bytes = new PeerHello(
+                        1,
+                        64,
+                        endpoint,
+                        endpoint,
+                        new LoopCounts(1, 1),
+                        new PeerHello.Sender(
+                                PeerHello.Purpose.CONNECT,
+                                1,
+                                new PeerIdentity(SiteIdentity.UNRECORDED, 3, 0, false, GenerationTable.EMPTY)))
                 .encode(Unpooled.buffer());
         return ByteBufUtil.getBytes(bytes.writeIntLE(1)
                 .writeShortLE(endpoint)

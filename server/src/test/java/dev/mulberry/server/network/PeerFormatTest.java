@@ -3,6 +3,8 @@ package dev.mulberry.server.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.identity.PeerIdentity;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Transport;
@@ -19,7 +21,21 @@ import org.junit.jupiter.api.Test;
 
 class PeerFormatTest {
     private static final int FUZZ_CASE_COUNT = 20_000;
-    private static final PeerHello HELLO = new PeerHello(3, 64, 1, 2, new LoopCounts(4, 2), new SiteIdentity(1, 7));
+    private static final PeerHello HELLO = new PeerHello(
+            3,
+            64,
+            1,
+            2,
+            new LoopCounts(4, 2),
+            new PeerHello.Sender(
+                    PeerHello.Purpose.PROBE,
+                    9,
+                    new PeerIdentity(
+                            new SiteIdentity(1, 7),
+                            3,
+                            2,
+                            true,
+                            new GenerationTable(5, List.of(new GenerationTable.Row(1, 8, 4))))));
 
     @Test
     void readsTheSameMessagesWhereverTheStreamIsSplit() throws ProtocolException {

@@ -5,6 +5,7 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.ClientConnection;
 import dev.mulberry.node.gateway.ClientConnectionListener;
+import dev.mulberry.node.identity.PeerAdmission;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityFile;
 import dev.mulberry.node.identity.SiteIdentityGuard;
@@ -50,6 +51,9 @@ final class RecordingNode implements PeerDirectory {
     final Set<String> revokedKeyHashes = ConcurrentHashMap.newKeySet();
     final int nodeId;
     final SiteIdentityGuard identityGuard;
+    final NodeContext context;
+    final PeerAdmission admission;
+    final PeerNetwork network;
     final InetSocketAddress peerAddress;
     final InetSocketAddress clientAddress;
     volatile Topology topology;
@@ -77,8 +81,14 @@ final class RecordingNode implements PeerDirectory {
                 failures::add);
         NodeTls tls = NodeTls.read(cluster, cluster.getNode(name));
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        identityGuard = createIdentityGuard(nodeId, topology, identity);
-        peerAddress = new PeerNetwork(loops, handshakes, tls, this, identityGuard, new Counters()).listen(anyPort);
+        MemoryFileSystem disk = new MemoryFileSystem();
+        SiteIdentityFile.writeIdentity(disk, identity);
+        TimeSource timeSource = new SystemTimeSource();
+        context = createContext(nodeId, topology, timeSource);
+        identityGuard = new SiteIdentityGuard(context, disk, timeSource);
+        admission = new PeerAdmission(context, identityGuard, timeSource);
+        network = new PeerNetwork(loops, handshakes, tls, this, admission, new Counters());
+        peerAddress = network.listen(anyPort);
         clientAddress =
                 new ClientListener(loops, new Counters()).listen(handshakes, anyPort, tls.clientListenerContext());
         peerAddresses.put(nodeId, peerAddress);
@@ -114,18 +124,13 @@ final class RecordingNode implements PeerDirectory {
         loops.stopThreads();
     }
 
-    private static SiteIdentityGuard createIdentityGuard(int nodeId, Topology topology, SiteIdentity identity)
-            throws IOException {
-        MemoryFileSystem disk = new MemoryFileSystem();
-        SiteIdentityFile.writeIdentity(disk, identity);
-        TimeSource timeSource = new SystemTimeSource();
-        NodeContext context = new NodeContext(
+    private static NodeContext createContext(int nodeId, Topology topology, TimeSource timeSource) {
+        return new NodeContext(
                 nodeId,
                 topology,
                 new NodeSettings(1, 1, 1 << 20, 1),
                 new ClockGuard(timeSource),
-                ReferenceData.createInitial(1, SecretHash.hashSecret(Secrets.generateSecret())));
-        return new SiteIdentityGuard(context, disk, timeSource);
+                ReferenceData.createInitial(topology.getSiteCount(), SecretHash.hashSecret(Secrets.generateSecret())));
     }
 
     private final class RecordingLoop implements ClientAcceptor {

@@ -1,17 +1,34 @@
 package dev.mulberry.simulator.runtime;
 
+import dev.mulberry.node.identity.PeerIdentity;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.MessageHeaders;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between two loops, whose {@link Address}es are {@code source} and {@code destination}.
  *
- * @param senderIdentity what the sender would have presented in the handshake of the message's connection
+ * @param identity what the sender would have presented in the handshake of the message's connection
+ * @param sender the sending process, or null for a connection reset
  */
-public record Message(int source, int destination, SiteIdentity senderIdentity, DirectBuffer bytes) {
+public record Message(
+        int source,
+        int destination,
+        PeerIdentity identity,
+        @Nullable NodeProcess sender,
+        DirectBuffer bytes) {
+    public SiteIdentity senderIdentity() {
+        return identity.site();
+    }
+
+    /** Returns whether the sender runs on a host that {@link SimulatedNode#replaceHost} has replaced. */
+    public boolean isFromReplacedHost() {
+        return sender != null && sender.isHostReplaced();
+    }
+
     public int getSourceNodeId() {
         return Address.getNodeId(source);
     }

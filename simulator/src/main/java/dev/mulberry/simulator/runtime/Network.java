@@ -1,5 +1,7 @@
 package dev.mulberry.simulator.runtime;
 
+import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.identity.PeerIdentity;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import java.time.Duration;
@@ -103,10 +105,19 @@ public final class Network {
         Message reset = new Message(
                 Address.ofControl(nodeId),
                 Address.ofControl(peer.getNodeId()),
-                SiteIdentity.UNKNOWN,
+                new PeerIdentity(
+                        SiteIdentity.UNKNOWN, 0, PeerIdentity.UNKNOWN_INCARNATION, false, GenerationTable.EMPTY),
+                null,
                 new UnsafeBuffer());
         if (cuts.stream().noneMatch(cut -> cut.test(reset))) {
             peer.scheduleAt(drawArrivalTime(reset), () -> peer.reportDisconnection(nodeId));
+        }
+    }
+
+    /** Sends {@code answer} on the connection that {@code receiver} opened, unless the link is cut. */
+    void sendAnswer(Message answer, NodeProcess receiver) {
+        if (cuts.stream().noneMatch(cut -> cut.test(answer))) {
+            scheduler.scheduleAt(drawArrivalTime(answer), () -> receiver.deliverFromPeer(answer));
         }
     }
 
@@ -117,7 +128,7 @@ public final class Network {
     }
 
     private boolean transmitInOrder(Message message, long extraDelayNanos) {
-        NodeProcess receiver = processFinder.apply(message.getDestinationNodeId());
+        NodeProcess receiver = findReceiver(message);
         if (receiver == null) {
             return false;
         }
@@ -132,11 +143,18 @@ public final class Network {
 
     private Runnable createLateDelivery(Message message) {
         return () -> {
-            NodeProcess receiver = processFinder.apply(message.getDestinationNodeId());
+            NodeProcess receiver = findReceiver(message);
             if (receiver != null) {
                 receiver.deliverFromPeer(message);
             }
         };
+    }
+
+    private @Nullable NodeProcess findReceiver(Message message) {
+        NodeProcess sender = message.sender();
+        NodeProcess connected =
+                sender == null ? null : sender.findConnectedReplacedHost(message.getDestinationNodeId());
+        return connected != null ? connected : processFinder.apply(message.getDestinationNodeId());
     }
 
     private long drawArrivalTime(Message message) {

@@ -5,6 +5,7 @@ import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
+import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node, from its start to its death. It takes the place of the server's threads and sockets. */
 final class NodeProcess implements NodeRuntime {
@@ -33,6 +37,10 @@ final class NodeProcess implements NodeRuntime {
     private final Map<LoopRole, List<SimulatedLoop>> loopsByRole = new EnumMap<>(LoopRole.class);
     private final List<Runnable> deferredActions = new ArrayList<>();
     private final Set<ClientLink> clientLinks = new LinkedHashSet<>();
+
+    /** The peers whose latest connection came from a replaced host, which therefore gets the messages to that name. */
+    private final Map<Integer, NodeProcess> replacedHostsByNodeId = new HashMap<>();
+
     private final SimulatedNode host;
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -40,6 +48,7 @@ final class NodeProcess implements NodeRuntime {
     private final Node node;
     private boolean isPaused;
     private boolean isTerminated;
+    private boolean isHostReplaced;
 
     NodeProcess(SimulatedNode host, Cluster cluster, NodeConfig config) throws IOException {
         this.host = host;
@@ -100,6 +109,25 @@ final class NodeProcess implements NodeRuntime {
         return clientLinks;
     }
 
+    boolean isHostReplaced() {
+        return isHostReplaced;
+    }
+
+    void markHostReplaced() {
+        isHostReplaced = true;
+    }
+
+    @Nullable
+    NodeProcess findConnectedReplacedHost(int nodeId) {
+        NodeProcess process = replacedHostsByNodeId.get(nodeId);
+        return process == null || process.isTerminated ? null : process;
+    }
+
+    Message createMessage(int source, int destination, DirectBuffer bytes) {
+        return new Message(
+                source, destination, node.getAdmission().createIdentity(Address.getNodeId(destination)), this, bytes);
+    }
+
     boolean send(Message message) {
         if (message.getDestinationNodeId() != getNodeId()) {
             return cluster.getNetwork().send(message);
@@ -109,13 +137,62 @@ final class NodeProcess implements NodeRuntime {
     }
 
     void deliverFromPeer(Message message) {
+        if (isTerminated) {
+            return;
+        }
         try {
-            if (!isTerminated
-                    && node.getIdentityGuard().admitPeer(message.getSourceNodeId(), message.senderIdentity())) {
+            if (admitMessage(message) && message.bytes().capacity() > 0) {
                 deliver(message);
             }
         } catch (IOException e) {
-            host.stopOnDiskError(e);
+            stopOnDiskError(e);
+        }
+        if (node.getAdmission().getFence().isLocalProcessSuperseded()) {
+            scheduleAt(scheduler.getNowNanos(), this::exitAsSuperseded);
+        }
+    }
+
+    /** An empty message stands for the hello with which a server answers a peer that it refuses. */
+    private boolean admitMessage(Message message) throws IOException {
+        NodeProcess sender = Objects.requireNonNull(message.sender());
+        int senderId = message.getSourceNodeId();
+        if (node.getAdmission().admitPeer(senderId, message.identity())) {
+            replacedHostsByNodeId.compute(senderId, (_, _) -> sender.isHostReplaced ? sender : null);
+            return true;
+        }
+        SiteIdentity identity = node.getIdentityGuard().getIdentity();
+        boolean isFenced = NodeId.getSite(senderId) == host.getSite()
+                && identity.isComplete()
+                && identity.equals(message.senderIdentity());
+        if (isFenced && sender.isTerminated && !sender.isHostReplaced) {
+            // A server may have queued the message before the sender's successor connected, so Raft must tolerate it.
+            return !node.getAdmission().getFence().isLocalProcessSuperseded();
+        }
+        if (isFenced && message.bytes().capacity() > 0) {
+            Message hello = createMessage(
+                    /* source= */ message.destination(), /* destination= */ message.source(), new UnsafeBuffer());
+            cluster.getNetwork().sendAnswer(hello, sender);
+        }
+        return false;
+    }
+
+    /** The service manager restarts the process, unless it is refused for running on a replaced host. */
+    private void exitAsSuperseded() {
+        cluster.getRecorder()
+                .recordOccurrence(isHostReplaced ? "process.superseded" : "process.superseded_on_current_host", host);
+        if (isHostReplaced) {
+            terminate();
+        } else {
+            host.kill();
+            host.start();
+        }
+    }
+
+    private void stopOnDiskError(IOException error) {
+        if (isHostReplaced) {
+            terminate();
+        } else {
+            host.stopOnDiskError(error);
         }
     }
 
@@ -145,14 +222,14 @@ final class NodeProcess implements NodeRuntime {
     /** Runs {@code access} after the disk's latency. If it fails, the process exits, as the server does. */
     void scheduleDiskAccess(BackgroundExecutor.Action access) {
         scheduleAt(scheduler.getNowNanos() + scheduler.drawLatency(host.getDiskLatencyNanos()), () -> {
-            if (host.isDiskHung()) {
+            if (!isHostReplaced && host.isDiskHung()) {
                 deferredActions.add(() -> scheduleDiskAccess(access));
                 return;
             }
             try {
                 access.run();
             } catch (IOException e) {
-                host.stopOnDiskError(e);
+                stopOnDiskError(e);
             }
         });
     }

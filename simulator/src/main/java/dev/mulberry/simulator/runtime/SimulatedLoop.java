@@ -92,11 +92,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     @Override
     public boolean send(int source, int destination, DirectBuffer buffer, int offset, int length) {
         Objects.checkIndex(length, MAX_MESSAGE_BYTES + 1);
-        return process.send(new Message(
-                source,
-                destination,
-                process.getNode().getIdentityGuard().getIdentity(),
-                Message.copyBytes(buffer, offset, length)));
+        return process.send(process.createMessage(source, destination, Message.copyBytes(buffer, offset, length)));
     }
 
     void addInput(Runnable input) {

@@ -11,6 +11,7 @@ import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class SimulatedNode {
     public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
 
     private final SortedMap<Integer, Shard> shardsById = new TreeMap<>();
+    private final List<ReplacedHost> replacedHosts = new ArrayList<>();
     private final Cluster cluster;
     private final SimulatedClock clock;
 
@@ -106,7 +108,10 @@ public final class SimulatedNode {
             return;
         }
         cluster.getRecorder().recordOccurrence("process.started", this);
-        clock.resetMonotonicOrigin();
+        // A replaced host shares the clock, and its monotonic time must not jump.
+        if (replacedHosts.stream().noneMatch(ReplacedHost::isRunning)) {
+            clock.resetMonotonicOrigin();
+        }
         try {
             process = new NodeProcess(this, cluster, config);
         } catch (IOException e) {
@@ -150,6 +155,20 @@ public final class SimulatedNode {
         copyArchive(disk, archiveBackup);
         kill();
         disk = replacement;
+    }
+
+    /** Freezes the running process, and starts another with the same name on a new host with an empty disk. */
+    public ReplacedHost replaceHost() {
+        NodeProcess frozen = Objects.requireNonNull(process, () -> this + " is not running");
+        frozen.setPaused(true);
+        frozen.markHostReplaced();
+        process = null;
+        shardsById.clear();
+        List.copyOf(frozen.getClientLinks()).forEach(ClientLink::reset);
+        replaceDisk(new MemoryFileSystem());
+        replacedHosts.add(new ReplacedHost(frozen));
+        start();
+        return replacedHosts.getLast();
     }
 
     /** Freezes the process. Its input queues up. */

@@ -1,8 +1,11 @@
 package dev.mulberry.simulator.search;
 
 import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.ReplacedHost;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
@@ -44,6 +47,7 @@ final class DiskFaults {
                 new FaultKind("disk_full", () -> fillDisk(choices.chooseNode())),
                 new FaultKind("disk_empty", () -> loseData(node -> node.replaceDisk(new MemoryFileSystem()))),
                 new FaultKind("disk_old", this::restoreBackupLater),
+                new FaultKind("replaced_host_returns", this::replaceHost),
                 new FaultKind("damaged_log", () -> damageFiles("wal/", 8)),
                 new FaultKind("damaged_snapshot", () -> damageFiles("snapshots/", 1)),
                 new FaultKind("damaged_identity", () -> damageFiles("site-identity", 1)),
@@ -83,6 +87,34 @@ final class DiskFaults {
                 node.replaceDisk(backup.copy());
                 node.start();
             }
+        };
+    }
+
+    /** The earlier process is a stale copy of the node for as long as it runs. Some peers may hear only one of the two. */
+    private @Nullable Fault replaceHost() {
+        SimulatedNode node = choices.chooseNode();
+        if (!node.isRunning() || !reserveDataLoss(node)) {
+            return null;
+        }
+        ReplacedHost replaced = node.replaceHost();
+        latentlyDamagedNodes.add(node);
+        long peerMask =
+                choices.getRandom().nextBoolean() ? 0 : choices.getRandom().nextLong();
+        Scheduler scheduler = simulation.getCluster().getScheduler();
+        Duration delay = choices.chooseDuration(2000);
+        long resumeNanos = scheduler.getNowNanos() + delay.toNanos();
+        scheduler.schedule(delay, replaced::resumeProcess);
+        Fault cut = simulation
+                .getNetwork()
+                .dropMessages(message -> peerMask != 0
+                        && scheduler.getNowNanos() >= resumeNanos
+                        && message.getSourceNodeId() == node.getId()
+                        && message.isFromReplacedHost()
+                                == (((peerMask >>> NodeId.getNumber(message.getDestinationNodeId())) & 1) == 0));
+        return () -> {
+            cut.heal();
+            replaced.killProcess();
+            latentlyDamagedNodes.remove(node);
         };
     }
 
