@@ -1,0 +1,95 @@
+package dev.mulberry.fix.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.fix.loop.PagedTasks;
+import dev.mulberry.fix.session.MessageStore;
+import dev.mulberry.fix.session.SessionId;
+import dev.mulberry.fix.store.SessionProperties;
+import dev.mulberry.fix.store.Store;
+import dev.mulberry.fix.store.StoreFixtures;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Side;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway of release 0.5.0 wrote the fixture. It was killed at a cut-off site, with its last replace only in the redo log. */
+class Release050DirectoryTest {
+    private static final String DEALER = new SessionId("dealer-1", /* dropCopy= */ false).toString();
+    private static final String TRADER = new SessionId("trader-1", /* dropCopy= */ false).toString();
+
+    @Test
+    void opensWholeAtEveryStart(@TempDir Path directory) throws IOException {
+        StoreFixtures.unpackFixture("gateway-0.5.0.zip", directory);
+
+        for (int start = 0; start < 2; start++) {
+            try (Store store = new Store(directory)) {
+                assertDealerState(store);
+                assertTraderState(store);
+            }
+        }
+    }
+
+    private static void assertDealerState(Store store) {
+        OrderStore orders = new OrderStore(store, DEALER);
+        assertThat(describeOpenOrders(orders))
+                .containsExactly("offer ACCEPTED 896@100", "quote ACCEPTED 600@98", "quote ACCEPTED 300@101");
+        assertThat(orders.findOrder("offer").map(FixOrder::booking))
+                .contains(new Booking("BOOK", List.of(new Booking.Party("alice", "D", "11", List.of()))));
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
+            assertThat(orders.findQuote("BOND2", side).filter(FixOrder::isCurrentQuote))
+                    .isPresent();
+        }
+        assertThat(orders.findRequest("mass").map(FixRequest::kind)).contains(FixRequest.Kind.MASS_CANCEL);
+        assertThat(orders.findRequest("S\u0001quote").orElseThrow().quotes().entries())
+                .hasSize(1);
+        assertThat(PagedTasks.collectRows(orders::scanOpenRequests)).isEmpty();
+        assertThat(describeUnconfirmedFills(orders)).containsExactly("offer 4");
+        assertSession(store, DEALER, 5, "531=7", "150=0", "297=0", "150=F");
+    }
+
+    private static void assertTraderState(Store store) {
+        OrderStore orders = new OrderStore(store, TRADER);
+        assertThat(describeOpenOrders(orders)).containsExactly("raise PENDING_REPLACE 50@91");
+        assertThat(orders.findOrder("rest")).isEqualTo(orders.findOrder("raise"));
+        assertThat(orders.findOrder("buy").map(FixOrder::filledQuantity)).contains(4L);
+        assertThat(PagedTasks.collectRows(orders::scanOpenRequests))
+                .map(FixRequest::clOrdId)
+                .containsExactly("unanswered");
+        assertThat(describeUnconfirmedFills(orders)).containsExactly("buy 4");
+        assertSession(store, TRADER, 7, "150=0", "150=5", "150=F", "150=I");
+    }
+
+    /** @param sentFields one field of each message that followed the Logon */
+    private static void assertSession(Store store, String session, int nextInboundSequence, String... sentFields) {
+        SessionProperties properties = new SessionProperties(store, session);
+        MessageStore messages = new MessageStore(store, session, properties);
+        assertThat(new ReportCursor(properties).readResumePoint().token().getStartedShardMask())
+                .isNotZero();
+        assertThat(messages.getNextInboundSequence()).isEqualTo(nextInboundSequence);
+        assertThat(messages.getNextOutboundSequence()).isEqualTo(sentFields.length + 2);
+        for (int index = 0; index < sentFields.length; index++) {
+            assertThat(String.join("", messages.readMessagePage(index + 2)))
+                    .contains("34=" + (index + 2), sentFields[index]);
+        }
+    }
+
+    private static List<String> describeOpenOrders(OrderStore orders) {
+        return PagedTasks.collectRows(orders::scanOpenOrders).stream()
+                .map(order -> order.clOrdId() + " " + order.state() + " " + order.computeLeavesQuantity() + "@"
+                        + Prices.format(order.terms().price()))
+                .toList();
+    }
+
+    private static List<String> describeUnconfirmedFills(OrderStore orders) {
+        List<Fill> fills = PagedTasks.collectRows(visitor ->
+                orders.getUnconfirmedFills().removeFillsThrough(new EventId(0, 0, Integer.MAX_VALUE), visitor));
+        return fills.stream()
+                .map(fill -> fill.clOrdId() + " " + fill.quantity())
+                .toList();
+    }
+}
