@@ -1,5 +1,7 @@
 package dev.mulberry.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the price and quantity of each new posting, amend and order of an instrument must meet. A value of 0 is no rule.
  *
@@ -9,6 +11,30 @@ package dev.mulberry.protocol;
  */
 public record InstrumentRules(long tickSize, int lotSize, long minQuantity) {
     public static final InstrumentRules NONE = new InstrumentRules(0, 0, 0);
+
+    /** Why terms are refused. {@code detail} states the value and the rule. */
+    public record Violation(Reason reason, String detail) {}
+
+    /** Does not allocate for valid terms. The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. */
+    public @Nullable Violation findViolation(long price, long quantity) {
+        if (tickSize != 0 && price % tickSize != 0) {
+            return new Violation(
+                    Reason.INVALID_PRICE,
+                    "price " + Prices.format(price) + " is not a multiple of the instrument's tick size "
+                            + Prices.format(tickSize));
+        }
+        if (lotSize != 0 && quantity % lotSize != 0) {
+            return new Violation(
+                    Reason.INVALID_QUANTITY,
+                    "quantity " + quantity + " is not a multiple of the instrument's lot size " + lotSize);
+        }
+        if (quantity != Protocol.UNCHANGED && quantity < minQuantity) {
+            return new Violation(
+                    Reason.INVALID_QUANTITY,
+                    "quantity " + quantity + " is below the instrument's minimum quantity " + minQuantity);
+        }
+        return null;
+    }
 
     @Override
     public String toString() {
