@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Database implements AutoCloseable {
     /**
      * Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. Version 3 has no quotes, and one message in
-     * each row.
+     * each row. Version 4 stores no answer with a request, and no end time with an order.
      */
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
@@ -63,7 +63,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Creates or upgrades {@code file}. A transaction is always open, and {@link #commit} makes it durable. */
+    /** Creates or upgrades {@code file}. A transaction is always open, and {@link #commit} makes it durable, the upgrade included. */
     static Database openForWriting(Path file) throws IOException {
         Database database = new Database(file, /* autoCommit= */ false);
         int version =
@@ -78,7 +78,6 @@ public final class Database implements AutoCloseable {
         database.update(QUOTES_SCHEMA);
 
         database.update("PRAGMA user_version = " + FORMAT_VERSION);
-        database.commit();
         return database;
     }
 

@@ -17,10 +17,14 @@ import org.agrona.ExpandableArrayBuffer;
  *
  * <p>A record is a transaction's number and one write: the statement's index and the parameters, each after a type byte. A
  * record with only the number ends the transaction, and one that lacks it is discarded.
+ *
+ * <p>The log always keeps a record of the database's last transaction. SQLite silently drops its own log from a damaged frame
+ * on, so only that overlap shows that no transaction is missing between the two.
  */
 final class RedoLog implements AutoCloseable {
     private static final long SIZE_BYTES = 64L << 20;
     private static final int GROUP = 0;
+    private static final long FIRST_NUMBER = 1;
     private static final byte NUMBER = 0;
     private static final byte TEXT = 1;
     private static final List<Statement> STATEMENTS = List.of(Statement.values());
@@ -30,12 +34,19 @@ final class RedoLog implements AutoCloseable {
     private final WalAppender appender;
     private long lastReplayedNumber;
 
+    /** The transactions of the first and the last record in the log, or 0 if it is empty. */
+    private long firstLoggedNumber;
+
+    private long lastLoggedNumber;
+
     /** Passes the writes of each complete transaction above {@code appliedNumber} to {@code handler}, in order. */
     RedoLog(Path directory, long appliedNumber, Consumer<Write> handler) throws IOException {
         lastReplayedNumber = appliedNumber;
         List<Write> writes = new ArrayList<>();
         log = WriteAheadLog.open(new LocalFileSystem(directory), SIZE_BYTES, (_, buffer, offset, length) -> {
             long number = buffer.getLong(offset);
+            firstLoggedNumber = firstLoggedNumber == 0 ? number : firstLoggedNumber;
+            lastLoggedNumber = number;
             if (number <= appliedNumber) {
                 return;
             }
@@ -45,11 +56,12 @@ final class RedoLog implements AutoCloseable {
             }
             if (length == Long.BYTES) {
                 writes.forEach(handler);
+                writes.clear();
             } else {
                 writes.add(decodeWrite(buffer, offset + Long.BYTES, offset + length));
             }
         });
-        if (log.wasDamaged()) {
+        if (log.wasDamaged() || appliedNumber > lastLoggedNumber) {
             log.close();
             throw new CorruptDataException("the redo log in " + directory + " has lost synced records");
         }
@@ -61,8 +73,14 @@ final class RedoLog implements AutoCloseable {
         return lastReplayedNumber;
     }
 
+    /** Returns whether the log has released a transaction above {@code appliedNumber}, or may have. */
+    boolean startsAfter(long appliedNumber) {
+        return firstLoggedNumber > Math.max(appliedNumber, FIRST_NUMBER);
+    }
+
     /** Returns the position to {@link #release} once the database holds the transaction. */
     long appendTransaction(long number, List<Write> writes) {
+        lastLoggedNumber = number;
         record.putLong(0, number);
         for (Write write : writes) {
             appender.append(GROUP, record, 0, encodeWrite(write));
@@ -70,10 +88,11 @@ final class RedoLog implements AutoCloseable {
         return appender.append(GROUP, record, 0, Long.BYTES);
     }
 
+    /** Damage to the log's last batch looks like a torn write, so a second batch that only repeats the last number follows. */
     void sync() throws IOException {
-        appender.flush();
-        while (log.writeBatch()) {
-            log.syncBatch();
+        if (syncBatches()) {
+            appendTransaction(lastLoggedNumber, List.of());
+            syncBatches();
         }
     }
 
@@ -81,14 +100,25 @@ final class RedoLog implements AutoCloseable {
         return appender.getAppendedPosition();
     }
 
-    /** Thread-safe. */
+    /** Releases the records before the one that ends at {@code position}. Thread-safe. */
     void release(long position) {
-        log.release(GROUP, position);
+        log.release(GROUP, position - 1);
     }
 
     @Override
     public void close() throws IOException {
         log.close();
+    }
+
+    /** Returns whether there was a record to write. */
+    private boolean syncBatches() throws IOException {
+        boolean written = false;
+        appender.flush();
+        while (log.writeBatch()) {
+            log.syncBatch();
+            written = true;
+        }
+        return written;
     }
 
     private int encodeWrite(Write write) {

@@ -17,7 +17,7 @@ public enum Statement {
     DELETE_RESET_MESSAGES(
             "DELETE FROM messages WHERE session = ?1 AND sequence >= (SELECT CAST(value AS INTEGER) FROM properties WHERE session = ?1 AND name = ?2)"),
     DELETE_EXPIRED_ORDERS(
-            "DELETE FROM orders WHERE rowid IN (SELECT rowid FROM orders WHERE session = ? AND id < ? AND NOT open LIMIT 4000)"),
+            "DELETE FROM orders WHERE rowid IN (SELECT rowid FROM orders WHERE session = ?1 AND id < ?2 AND NOT open AND coalesce(json ->> 'endMicros', id) < ?2 LIMIT 4000)"),
     DELETE_EXPIRED_REQUESTS(
             "DELETE FROM requests WHERE rowid IN (SELECT rowid FROM requests AS request WHERE session = ?1 AND id < ?2 AND NOT open AND NOT EXISTS (SELECT 1 FROM orders WHERE session = ?1 AND id = request.json ->> 'orderId') LIMIT 4000)"),
     DELETE_EARLIER_MESSAGES(

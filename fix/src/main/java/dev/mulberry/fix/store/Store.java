@@ -69,6 +69,11 @@ public final class Store implements AutoCloseable {
         return writer.getUnappliedBytes() > (backlogged ? 1 : INTERACTIVE_LAG_FACTOR) * LAGGING_BYTES;
     }
 
+    /** Fails the store if its disk hangs. Call once a second, on any thread. */
+    public void checkDiskTimeout() {
+        writer.checkDiskTimeout();
+    }
+
     /** Returns the number of the open transaction. */
     public long getTransactionNumber() {
         return transactionNumber;

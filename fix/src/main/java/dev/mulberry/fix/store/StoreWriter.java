@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Makes transactions durable, off the event loop. One thread appends them to the {@link RedoLog}, with one disk write for all
@@ -42,6 +43,11 @@ final class StoreWriter implements AutoCloseable {
 
     /** The event loop blocks while the database is this far behind. */
     private static final int MAX_UNAPPLIED_WRITE_COUNT = 500_000;
+
+    /** Below the 30 s after which an order that waits for its sync must no longer be placed. */
+    private static final int TASK_TIMEOUT_SECONDS = 25;
+
+    private static final int IDLE = -1;
 
     private static final String NO_SESSION = "";
     private static final String APPLIED_NUMBER = "applied_transaction";
@@ -68,6 +74,11 @@ final class StoreWriter implements AutoCloseable {
     private final ScheduledExecutorService databaseThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fix-database").factory());
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    /** How long each thread's current task has run, or {@link #IDLE}. */
+    private final AtomicInteger logTaskSeconds = new AtomicInteger(IDLE);
+
+    private final AtomicInteger databaseTaskSeconds = new AtomicInteger(IDLE);
     private final Database database;
     private final RedoLog log;
 
@@ -86,9 +97,13 @@ final class StoreWriter implements AutoCloseable {
                     row -> row.getInt(1), "PRAGMA wal_autocheckpoint = " + PACED_CHECKPOINT_PAGE_COUNT);
         }
         log = replayLog(directory);
-        commitDatabase(log.getLastReplayedNumber(), 0);
+        // An empty transaction, so that the log and the database overlap before any session writes.
+        long startNumber = log.getLastReplayedNumber() + 1;
+        loggedPosition = log.appendTransaction(startNumber, List.of());
+        log.sync();
+        commitDatabase(startNumber, loggedPosition);
         var _ = databaseThread.scheduleAtFixedRate(
-                () -> runTask(this::applyTransactions),
+                () -> runTask(databaseTaskSeconds, this::applyTransactions),
                 APPLY_INTERVAL_MILLIS,
                 APPLY_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -112,7 +127,17 @@ final class StoreWriter implements AutoCloseable {
     void submitTransaction(Transaction transaction) {
         writePermits.acquireUninterruptibly(transaction.countPermits());
         unlogged.add(transaction);
-        logThread.execute(() -> runTask(this::logTransactions));
+        logThread.execute(() -> runTask(logTaskSeconds, this::logTransactions));
+    }
+
+    /** Call once a second, on any thread. Time is counted in calls, so a pause of the process is no timeout. */
+    void checkDiskTimeout() {
+        for (AtomicInteger taskSeconds : List.of(logTaskSeconds, databaseTaskSeconds)) {
+            if (taskSeconds.updateAndGet(seconds -> seconds == IDLE ? IDLE : seconds + 1) > TASK_TIMEOUT_SECONDS) {
+                recordFailure(
+                        new IOException("a write to the data directory has taken over " + TASK_TIMEOUT_SECONDS + " s"));
+            }
+        }
     }
 
     /** Leaves the latest transactions in the redo log, as a crash would. */
@@ -129,15 +154,23 @@ final class StoreWriter implements AutoCloseable {
         if (damage.isPresent()) {
             throw new CorruptDataException(damage.get());
         }
+        long number = database.readProperty(NO_SESSION, APPLIED_NUMBER)
+                .map(Long::parseLong)
+                .orElse(0L);
+        RedoLog replayedLog;
         try {
-            long number = database.readProperty(NO_SESSION, APPLIED_NUMBER)
-                    .map(Long::parseLong)
-                    .orElse(0L);
-            return new RedoLog(directory, number, write -> write.applyTo(database));
+            replayedLog = new RedoLog(directory, number, write -> write.applyTo(database));
         } catch (CorruptDataException e) {
             commitProperty(DAMAGE, String.valueOf(e.getMessage()));
             throw e;
         }
+        if (replayedLog.startsAfter(number)) {
+            replayedLog.close();
+            throw new CorruptDataException(
+                    "in " + directory + ", sessions.db ends at transaction " + number
+                            + " and the redo log starts later, so sessions.db or sessions.db-wal is damaged, missing or an old copy");
+        }
+        return replayedLog;
     }
 
     private void logTransactions() throws IOException {
@@ -228,13 +261,21 @@ final class StoreWriter implements AutoCloseable {
         database.commit();
     }
 
-    private void runTask(Task task) {
+    private void runTask(AtomicInteger taskSeconds, Task task) {
+        taskSeconds.set(0);
         try {
             if (!failure.isDone()) {
                 task.run();
             }
         } catch (IOException | RuntimeException | Error e) {
-            failure.complete(e);
+            recordFailure(e);
+        } finally {
+            taskSeconds.set(IDLE);
+        }
+    }
+
+    private void recordFailure(Throwable cause) {
+        if (failure.complete(cause)) {
             writePermits.release(MAX_UNAPPLIED_WRITE_COUNT);
         }
     }

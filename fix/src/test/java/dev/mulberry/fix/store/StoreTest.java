@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,29 @@ class StoreTest {
 
         for (int start = 0; start < 2; start++) {
             assertThatThrownBy(() -> new Store(directory)).hasMessageContaining("has lost synced records");
+        }
+    }
+
+    @Test
+    void failsOnceTheRedoLogHasHungForOver25Seconds() throws IOException {
+        CompletableFuture<Boolean> logBlocked = new CompletableFuture<>();
+        CompletableFuture<Boolean> logReleased = new CompletableFuture<>();
+        try (Store store = new Store(directory)) {
+            store.commitTransaction(() -> {
+                logBlocked.complete(true);
+                logReleased.join();
+            });
+            logBlocked.join();
+
+            int secondCount = 0;
+            while (!store.getFailure().isDone() && secondCount < 60) {
+                store.checkDiskTimeout();
+                secondCount++;
+            }
+
+            logReleased.complete(true);
+            assertThat(secondCount).isEqualTo(26);
+            assertThat(store.getFailure().join()).hasMessageContaining("over 25 s");
         }
     }
 

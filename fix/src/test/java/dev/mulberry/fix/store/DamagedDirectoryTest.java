@@ -1,0 +1,142 @@
+package dev.mulberry.fix.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.storage.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A damaged directory either opens with every synced transaction, or is refused at every start. */
+@Timeout(120)
+class DamagedDirectoryTest {
+    private static final String SESSION = "session";
+
+    /** Enough for the redo log to release its first segments. */
+    private static final int PADDING_TRANSACTION_COUNT = 100;
+
+    @TempDir
+    private Path runningDirectory;
+
+    /** A copy of the files of the open store, which is what a killed process leaves. */
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesADatabaseThatHasLostWhatTheRedoLogHasReleased(boolean damagesFirstFrame) throws Exception {
+        long orderOffset = writeOrder(PADDING_TRANSACTION_COUNT);
+
+        flipBit(directory.resolve("sessions.db-wal"), (damagesFirstFrame ? 0 : orderOffset) + 1000);
+
+        assertRefused("sessions.db ends at transaction");
+    }
+
+    @Test
+    void repairsADatabaseFromARedoLogThatStillHoldsWhatItHasLost() throws Exception {
+        long orderOffset = writeOrder(0);
+
+        flipBit(directory.resolve("sessions.db-wal"), orderOffset + 1000);
+
+        assertOpensWhole();
+    }
+
+    @Test
+    void opensAnIntactDirectoryWhoseRedoLogHasReleasedSegments() throws Exception {
+        writeOrder(PADDING_TRANSACTION_COUNT);
+
+        assertOpensWhole();
+    }
+
+    @Test
+    void refusesAMissingRedoLog() throws Exception {
+        writeOrder(0);
+
+        for (Path file : listFiles(directory.resolve("wal"))) {
+            Files.delete(file);
+        }
+
+        assertRefused("has lost synced records");
+    }
+
+    @Test
+    void refusesDamageToTheLastSyncedTransaction() throws Exception {
+        try (RedoLog log = new RedoLog(directory, 0, _ -> {})) {
+            log.appendTransaction(
+                    1, List.of(new Write("key", Statement.PUT_PROPERTY, List.of(SESSION, "order", "placed"))));
+            log.sync();
+        }
+
+        for (Path file : listFiles(directory.resolve("wal"))) {
+            int offset = Files.readString(file, ISO_8859_1).indexOf("placed");
+            if (offset >= 0) {
+                flipBit(file, offset);
+            }
+        }
+
+        assertRefused("has lost synced records");
+    }
+
+    /** Returns the offset in {@code sessions.db-wal} at which the order's commit starts. */
+    private long writeOrder(int paddingTransactionCount) throws Exception {
+        try (Store store = new Store(runningDirectory)) {
+            long orderOffset = Files.size(runningDirectory.resolve("sessions.db-wal"));
+            SessionProperties properties = new SessionProperties(store, SESSION);
+            properties.writeText("order", "placed");
+            for (int round = 0; round < 2; round++) {
+                for (int index = 0; index < paddingTransactionCount; index++) {
+                    properties.writeText("padding", "x".repeat(60_000));
+                    store.commitTransaction(() -> {});
+                }
+                properties.writeText("round " + round, "done");
+                StoreFixtures.commitAndWait(store);
+                while (store.getReader().readProperty(SESSION, "round " + round).isEmpty()) {
+                    Thread.sleep(20);
+                }
+            }
+            Files.createDirectory(directory.resolve("wal"));
+            for (Path file : listFiles(runningDirectory)) {
+                Files.copy(file, directory.resolve(runningDirectory.relativize(file)));
+            }
+            return orderOffset;
+        }
+    }
+
+    private void assertOpensWhole() throws IOException {
+        for (int start = 0; start < 2; start++) {
+            try (Store store = new Store(directory)) {
+                assertThat(new SessionProperties(store, SESSION).readText("order"))
+                        .contains("placed");
+            }
+        }
+    }
+
+    private void assertRefused(String expectedCause) {
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> new Store(directory).close())
+                    .isInstanceOf(CorruptDataException.class)
+                    .hasMessageContaining(expectedCause);
+        }
+    }
+
+    private static List<Path> listFiles(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private static void flipBit(Path file, long offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[Math.toIntExact(offset)] ^= 1;
+        Files.write(file, bytes);
+    }
+}
