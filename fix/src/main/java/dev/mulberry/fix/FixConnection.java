@@ -12,6 +12,7 @@ import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.OrderEntry;
 import dev.mulberry.fix.order.VenueBridge;
+import dev.mulberry.fix.order.VenueSession;
 import dev.mulberry.fix.session.LogonRequest;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.session.SessionLayer;
@@ -23,8 +24,6 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -52,6 +51,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     private static final int LOGOUT_POLL_MILLIS = 10;
 
+    /** Bounds how long a slow or hung disk postpones cancel-on-disconnect. */
+    private static final int MAX_VENUE_CLOSE_DELAY_MILLIS = 500;
+
     private final GatewayContext context;
     private final Channel channel;
     private final MemoryBudget.Share memory;
@@ -59,6 +61,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private final ConnectionQueues queues;
     private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
+    private final InstrumentLookups lookups;
     private final Future<?> timer;
     private @Nullable LogonRequest logon;
     private @Nullable VenueBridge bridge;
@@ -73,6 +76,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
+        this.lookups = new InstrumentLookups(context, venueSession);
         this.memory = context.memory().openShare(this::evictConnection);
         this.output = new ConnectionOutput(channel, context.store(), context.commit(), memory);
         this.queues = new ConnectionQueues(
@@ -90,7 +94,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
-        InboundMessage message = InboundMessage.parseMessage(text);
+        InboundMessage message = InboundMessage.parseMessage(text, Instant.now());
         StepQueue steps = queues.getInputSteps();
         if (!firstMessageReceived) {
             firstMessageReceived = true;
@@ -105,7 +109,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 channel.config().setAutoRead(false);
                 venueSession.thenRun(() -> channel.config().setAutoRead(true));
             }
-            CompletableFuture<?> lookup = lookUpInstruments(message);
+            CompletableFuture<?> lookup = lookups.lookUpInstruments(message);
             steps.addTask(
                     () -> lookup,
                     message.estimateHeapBytes(),
@@ -161,6 +165,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         }
         if (bridge != null) {
             context.commit().deferOutput(bridge::close);
+            if (!context.settings().cancelOnDisconnect().isZero()) {
+                channel.eventLoop().schedule(bridge::close, MAX_VENUE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            }
         }
         context.commit().deferOutput(channel::close);
     }
@@ -189,6 +196,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 context.client(),
                 context.settings().siteAddresses(),
                 createVenueOptions(request, state),
+                !request.getCancelOnDisconnect().isZero(),
                 state.cursor().readResumePoint(),
                 queues.getReportSteps(),
                 this::logOut);
@@ -236,8 +244,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
         InstrumentDirectory directory = context.client().getInstrumentDirectory();
-        OrderEntry orders =
-                new OrderEntry(venue, directory, state.orders(), context.commit(), memory, layer::sendMessage);
+        OrderEntry orders = new OrderEntry(
+                VenueSession.of(venue),
+                directory,
+                context.instrumentChecks(),
+                state.orders(),
+                context.commit(),
+                memory,
+                layer::sendMessage);
         router = new ApplicationRouter(
                 id.dropCopy(),
                 orders,
@@ -246,35 +260,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 queues.getQuerySteps(),
                 layer::sendMessage);
         return venueBridge.start(state.cursor(), orders).andThen(PagedTask.of(() -> requestsResumed.complete(true)));
-    }
-
-    /**
-     * Returns a future that fails if the venue did not say whether a symbol exists. A cancel needs no lookup, whose answer
-     * could arrive behind a replay.
-     */
-    private CompletableFuture<?> lookUpInstruments(InboundMessage message) {
-        if (message.getType().equals(MsgType.ORDER_CANCEL_REQUEST)
-                || message.getType().equals(MsgType.QUOTE_CANCEL)) {
-            return venueSession;
-        }
-        List<String> symbols = new ArrayList<>();
-        message.collectSymbols(symbols);
-        symbols.removeIf(symbol -> context.client().getInstrumentDirectory().findBySymbol(symbol) != null);
-        return symbols.isEmpty()
-                ? venueSession
-                : venueSession.thenCompose(venue -> CompletableFuture.allOf(symbols.stream()
-                        .distinct()
-                        .map(symbol -> lookUpInstrument(venue, symbol))
-                        .toArray(CompletableFuture<?>[]::new)));
-    }
-
-    private static CompletableFuture<Boolean> lookUpInstrument(Session venue, String symbol) {
-        return venue.findInstrument(symbol)
-                .thenApply(_ -> true)
-                .exceptionallyCompose(
-                        failure -> RequestRefusal.fromFailure(failure).getReason() == Reason.UNKNOWN_INSTRUMENT
-                                ? CompletableFuture.completedFuture(false)
-                                : CompletableFuture.failedFuture(failure));
     }
 
     private PagedTask receiveMessage(InboundMessage message, CompletableFuture<?> lookup) {

@@ -5,6 +5,7 @@ import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.message.FixFrameDecoder;
 import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.order.InstrumentChecks;
 import dev.mulberry.fix.store.Store;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -67,11 +68,14 @@ public final class FixGateway implements AutoCloseable {
                 store,
                 new GroupCommit(store, eventLoop),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_TO_BUDGET_RATIO),
+                new InstrumentChecks(),
                 new HashMap<>(),
                 new HashMap<>());
         context = shared;
         eventLoop.execute(InboundMessage::loadDictionary);
         socketLoop.forEach(thread -> thread.execute(InboundMessage::loadDictionary));
+        // Not on the event loop, which a hung disk can block.
+        var _ = socketLoop.scheduleWithFixedDelay(store::checkDiskTimeout, 1, 1, TimeUnit.SECONDS);
         listening = new ServerBootstrap()
                 .group(socketLoop)
                 .channel(NioServerSocketChannel.class)
@@ -119,6 +123,10 @@ public final class FixGateway implements AutoCloseable {
 
     public InetSocketAddress getListenAddress() {
         return (InetSocketAddress) listening.channel().localAddress();
+    }
+
+    GatewayContext getContext() {
+        return context;
     }
 
     /** Blocks until the gateway fails, as on a disk error, and throws that failure. */

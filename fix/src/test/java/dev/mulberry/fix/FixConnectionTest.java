@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.message.FixText;
+import dev.mulberry.fix.order.InstrumentChecks;
 import dev.mulberry.fix.store.Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -54,6 +55,7 @@ class FixConnectionTest {
                                 store,
                                 commit,
                                 memory,
+                                new InstrumentChecks(),
                                 new HashMap<>(),
                                 new HashMap<>()),
                         channel));
@@ -78,6 +80,20 @@ class FixConnectionTest {
         commitSteps();
 
         assertThat(channel.<ByteBuf>readOutbound().toString(ISO_8859_1)).contains("35=5", "34=1", expectedCause);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** Some engines count every Logout as the next message of the session, whatever its MsgSeqNum. */
+    @Test
+    void refusesALogonThatContinuesASessionWithoutALogout() {
+        channel.writeInbound(FixText.frameBody(
+                "35=A|34=7|49=account|52=" + FixText.formatTime(Instant.now()) + "|56=MULBERRY|98=0|108=61|"));
+        commitSteps();
+
+        String refusal = FixText.validateMessage(channel.<ByteBuf>readOutbound().toString(ISO_8859_1));
+        FixText.assertHasFields(refusal, "35=3|34=1|43=Y|45=7|372=A");
+        assertThat(refusal).contains("HeartBtInt of 1 to 60");
+        assertThat(channel.outboundMessages()).isEmpty();
         assertThat(channel.isOpen()).isFalse();
     }
 

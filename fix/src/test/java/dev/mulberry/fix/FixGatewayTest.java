@@ -296,10 +296,12 @@ class FixGatewayTest {
         trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|" + bond + otherSecurityId);
         assertThat(trader.expectMessage("35=8|150=8")).contains("does not match Symbol");
 
+        int cancelCount = 0;
         for (String fields :
                 List.of("54=1|" + bond, "54=2|" + otherBond, "54=2|37=1|" + bond, "54=2|" + bond + otherSecurityId)) {
-            dealer.sendRequest("F", "11=cancel|41=offer|" + fields);
-            dealer.expectMessage("35=9|11=cancel|39=0|434=1");
+            String clOrdIdField = "11=cancel" + ++cancelCount;
+            dealer.sendRequest("F", clOrdIdField + "|41=offer|" + fields);
+            dealer.expectMessage("35=9|39=0|434=1|" + clOrdIdField);
         }
         dealer.sendRequest("q", "11=mass|530=1|" + bond + otherSecurityId);
         dealer.expectMessage("35=r|531=0|532=1");

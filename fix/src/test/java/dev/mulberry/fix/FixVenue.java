@@ -192,6 +192,10 @@ final class FixVenue implements AutoCloseable {
     }
 
     FixGateway startGateway(int gateway, int site) throws IOException {
+        return startGateway(gateway, site, /* cancelOnDisconnect= */ Duration.ZERO);
+    }
+
+    FixGateway startGateway(int gateway, int site, Duration cancelOnDisconnect) throws IOException {
         ClusterConfiguration configuration = cluster.getConfiguration();
         NodeConfiguration node = configuration.getNode("a1");
         return FixGateway.start(new FixSettings(
@@ -201,7 +205,7 @@ final class FixVenue implements AutoCloseable {
                 directory.resolve("fix-" + gateway),
                 configuration.getAuthorityCertificateFile(),
                 configuration.getClientAddresses(site),
-                Duration.ZERO));
+                cancelOnDisconnect));
     }
 
     void retireSite(String site) throws Exception {

@@ -193,11 +193,11 @@ class StockClientTest {
     }
 
     @Test
-    void anUnchangedSideKeepsItsTimePriority() throws Exception {
+    void aSideWithOnlyItsUnchangedPriceKeepsItsTimePriority() throws Exception {
         sendAcceptedQuote("132=99|134=600|133=100|135=900");
         postOffer("100");
 
-        sendAcceptedQuote("132=98|134=600|133=100|135=900");
+        sendAcceptedQuote("132=98|134=600|133=100");
         venue.buyAtAnyPrice(0, bond, 1);
 
         dealer.expectMessage("150=F|11=quote");
@@ -231,11 +231,11 @@ class StockClientTest {
 
         dealer.sendMessage("S", "117=bad|" + fields + "|" + bond);
 
-        assertThat(getField(dealer.expectMessage("35=AI|117=bad|297=5"), 58)).contains(expectedCause);
         if (expectedCause.equals("INVALID_QUANTITY")) {
             // The venue accepted the bid before it refused the offer.
-            dealer.expectMessage("35=8|150=4|11=bad|54=1");
+            dealer.expectMessage("35=8|150=4|11=bad|54=1|14=0");
         }
+        assertThat(getField(dealer.expectMessage("35=AI|117=bad|297=5"), 58)).contains(expectedCause);
         assertThat(readBook()).isEqualTo("[] []");
     }
 

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quickfix.Field;
@@ -110,6 +112,20 @@ public sealed class InboundFields permits InboundMessage {
         }
         requireAbsent(SymbolSfx.FIELD);
         return symbol;
+    }
+
+    /** Returns each name that the venue may have for the instrument: Symbol, SecurityID, and the national number in an ISIN. */
+    public Set<String> listPossibleSymbols() {
+        Set<String> symbols = new LinkedHashSet<>();
+        for (String name : List.of(getSymbol(), getText(SecurityID.FIELD))) {
+            symbols.add(name);
+            Matcher isin = ISIN.matcher(name);
+            if (isin.matches()) {
+                symbols.add(isin.group(1));
+            }
+        }
+        symbols.remove("");
+        return symbols;
     }
 
     public Instrument parseInstrument(InstrumentDirectory directory) throws RequestRefusal {

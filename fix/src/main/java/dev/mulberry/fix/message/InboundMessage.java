@@ -44,11 +44,13 @@ public final class InboundMessage extends InboundFields {
     private final @Nullable Instant sendingTime;
     private final @Nullable Instant originalSendingTime;
     private final int sequence;
+    private final Instant arrivalTime;
+    private Duration queueDelay = Duration.ZERO;
 
-    private InboundMessage(String text, Message message, @Nullable Violation violation) {
+    private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
         super(message);
         this.text = text;
-
+        this.arrivalTime = arrivalTime;
         this.header = new InboundFields(message.getHeader());
         this.type = header.getText(MsgType.FIELD);
         this.violation = violation;
@@ -57,8 +59,11 @@ public final class InboundMessage extends InboundFields {
         this.sendingTime = readHeaderTime(message, SendingTime.FIELD);
     }
 
-    /** Returns null if {@code text} is garbled, as by a tag that is not a number. */
-    public static @Nullable InboundMessage parseMessage(String text) {
+    /**
+     * Returns null if {@code text} is garbled, as by a tag that is not a number. A resend that is garbled too gets a violation
+     * instead, because ignoring it would leave its gap open for ever.
+     */
+    public static @Nullable InboundMessage parseMessage(String text, Instant arrivalTime) {
         DataDictionary dictionary = getDictionary();
         try {
             Message message = new Message(text, dictionary, /* validate= */ true);
@@ -67,10 +72,13 @@ public final class InboundMessage extends InboundFields {
                 // Parsing stopped at the violation, possibly before the header fields that a Reject needs.
                 message = new Message(text, dictionary, /* validate= */ false);
             }
-            return new InboundMessage(text, message, violation);
+            return new InboundMessage(text, arrivalTime, message, violation);
         } catch (InvalidMessage | RuntimeException e) {
             // QuickFIX/J reports some syntax errors, such as a negative data length, with unchecked exceptions.
-            return null;
+            UnparsableMessage unparsable = UnparsableMessage.of(text, dictionary);
+            InboundMessage message =
+                    new InboundMessage(text, arrivalTime, unparsable.headerOnly(), unparsable.violation());
+            return unparsable.isGarbled() && !message.getHeader().isFlagSet(PossDupFlag.FIELD) ? null : message;
         }
     }
 
@@ -121,16 +129,24 @@ public final class InboundMessage extends InboundFields {
         return header.isFlagSet(PossDupFlag.FIELD) || header.isFlagSet(PossResend.FIELD);
     }
 
-    /** Refuses a price that the client resends long after it chose it. Both times come from the client's clock. */
+    /** Records the end of the message's wait in the gateway, as behind a sequence gap. */
+    public void recordProcessingTime(Instant now) {
+        queueDelay = Duration.between(arrivalTime, now);
+    }
+
+    /** Refuses a price that the client chose long ago. Each interval is measured on one clock, the client's or the gateway's. */
     public void requireFresh(Duration maxAge) throws RequestRefusal {
-        Instant originalTime = getOriginalSendingTime();
-        Duration age = originalTime == null || sendingTime == null
+        Duration ageAtArrival = originalSendingTime == null || sendingTime == null
                 ? Duration.ZERO
-                : Duration.between(originalTime, sendingTime);
+                : Duration.between(originalSendingTime, sendingTime);
+        requireAgeWithin("OrigSendingTime", ageAtArrival, maxAge);
+        requireAgeWithin("the queued message", ageAtArrival.plus(queueDelay), maxAge);
+    }
+
+    private static void requireAgeWithin(String subject, Duration age, Duration maxAge) throws RequestRefusal {
         if (age.compareTo(maxAge) > 0) {
             throw new RequestRefusal(
-                    Reason.INVALID_ARGUMENT,
-                    "OrigSendingTime is " + age.toSeconds() + " s old, so the price may be stale");
+                    Reason.INVALID_ARGUMENT, subject + " is " + age.toSeconds() + " s old, so the price may be stale");
         }
     }
 

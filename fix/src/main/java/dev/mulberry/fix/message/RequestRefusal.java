@@ -17,6 +17,7 @@ public final class RequestRefusal extends Exception {
 
     private final int code;
     private final Reason reason;
+    private final String detail;
 
     /** Creates a refusal whose {@code code} is the OrdRejReason, CxlRejReason or MDReqRejReason of its answer. */
     public RequestRefusal(int code, Reason reason, String detail) {
@@ -27,6 +28,7 @@ public final class RequestRefusal extends Exception {
                 /* writableStackTrace= */ false);
         this.code = code;
         this.reason = reason;
+        this.detail = detail;
     }
 
     public RequestRefusal(Reason reason, String detail) {
@@ -47,6 +49,10 @@ public final class RequestRefusal extends Exception {
 
     public Reason getReason() {
         return reason;
+    }
+
+    public String getDetail() {
+        return detail;
     }
 
     public int getCode() {

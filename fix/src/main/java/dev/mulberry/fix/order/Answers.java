@@ -183,6 +183,11 @@ final class Answers {
                 .set(Text.FIELD, refusal.getText());
     }
 
+    /** Answers a stored OrderMassCancelRequest. */
+    static OutboundMessage answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
+        return answerMassCancel(request.clOrdId(), request.getScope() == null ? ALL_ORDERS : ONE_SECURITY, refusal);
+    }
+
     /** Accepts a mass cancel or, with {@code refusal}, rejects it. */
     static OutboundMessage answerMassCancel(String clOrdId, String requestType, @Nullable RequestRefusal refusal) {
         OutboundMessage report = OutboundMessage.ofType(MsgType.ORDER_MASS_CANCEL_REPORT)

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Prices;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param termsEventId the event that put its current terms in force, or null before there is one
  * @param quote null unless it is a side of a quote, whose QuoteID is then its {@code clOrdId}
  */
+@JsonIgnoreProperties(OrderStore.END_MICROS)
 record FixOrder(
         long id,
         long liveRequestId,
@@ -32,10 +34,14 @@ record FixOrder(
         @Nullable QuoteSide quote)
         implements JsonObject.Source {
     /**
-     * @param requestedPrice the price of the last quote, which the venue may not have applied yet
+     * Releases up to 0.5.0 also stored a {@code requestedPrice}.
+     *
+     * @param sentRepriceId the last amend that was sent for the side, or 0
+     * @param appliedRepriceId the last of those that the venue has applied, or 0
      * @param withdrawn whether the dealer has replaced or cancelled the quote
      */
-    record QuoteSide(String entryId, long requestedPrice, boolean withdrawn) {}
+    @JsonIgnoreProperties("requestedPrice")
+    record QuoteSide(String entryId, long sentRepriceId, long appliedRepriceId, boolean withdrawn) {}
 
     enum State {
         PENDING_NEW,
@@ -143,7 +149,21 @@ record FixOrder(
                 quote);
     }
 
-    FixOrder withQuote(String quoteId, QuoteSide newQuote) {
+    FixOrder withNewQuote(String quoteId, String entryId) {
+        return withQuote(quoteId, new QuoteSide(entryId, 0, 0, /* withdrawn= */ false));
+    }
+
+    FixOrder withRepriceSent(long amendId) {
+        QuoteSide side = Objects.requireNonNull(quote);
+        return withQuote(clOrdId, new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn()));
+    }
+
+    FixOrder withRepriceApplied(long amendId, String quoteId, String entryId) {
+        QuoteSide side = Objects.requireNonNull(quote);
+        return withQuote(quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn()));
+    }
+
+    private FixOrder withQuote(String quoteId, QuoteSide newQuote) {
         return new FixOrder(
                 id,
                 liveRequestId,
@@ -160,7 +180,10 @@ record FixOrder(
 
     FixOrder withQuoteWithdrawn() {
         QuoteSide current = Objects.requireNonNull(quote);
-        return withQuote(clOrdId, new QuoteSide(current.entryId(), current.requestedPrice(), /* withdrawn= */ true));
+        return withQuote(
+                clOrdId,
+                new QuoteSide(
+                        current.entryId(), current.sentRepriceId(), current.appliedRepriceId(), /* withdrawn= */ true));
     }
 
     boolean isCurrentQuote() {

@@ -2,13 +2,16 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clOrdId empty for a request that the gateway makes by itself
  * @param site the site to which it was first sent
- * @param terms null only for a mass cancel of every instrument, and for a quote batch
+ * @param targetRequestId the order or posting that it changes; for a trader's replacement order, its {@code REPLACE}
+ * @param terms null only for a mass cancel of every instrument, and for the kinds that are never sent
  * @param quotes the quote message that it answers, if any
+ * @param refusal the answer to a client's request that was rejected
+ * @param pendingEventId the event that reported an amend as pending, if any
+ * @param acceptanceMicros when a mass cancel was first accepted, or 0
  */
 record FixRequest(
         long id,
@@ -28,7 +35,10 @@ record FixRequest(
         long orderId,
         long targetRequestId,
         @Nullable Terms terms,
-        @Nullable QuoteBatch quotes)
+        @Nullable QuoteBatch quotes,
+        @Nullable Refusal refusal,
+        @Nullable EventId pendingEventId,
+        long acceptanceMicros)
         implements JsonObject.Source {
     enum Kind {
         POST,
@@ -39,16 +49,65 @@ record FixRequest(
         REPLACE,
         MASS_CANCEL,
         /** Never sent. It stays open until the requests that its quote message caused are answered. */
-        QUOTE_BATCH
+        QUOTE_BATCH,
+        /** Never sent. It keeps the ClOrdID of a message that the gateway itself rejected. */
+        REFUSED
+    }
+
+    record Refusal(int code, Reason reason, String detail) {
+        RequestRefusal toRequestRefusal() {
+            return new RequestRefusal(code, reason, detail);
+        }
     }
 
     FixRequest(
             long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
-        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null);
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0);
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
-        return new FixRequest(id, kind, clOrdId, site, orderId, targetRequestId, terms, newQuotes);
+        return new FixRequest(
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                newQuotes,
+                refusal,
+                pendingEventId,
+                acceptanceMicros);
+    }
+
+    FixRequest withRefusal(RequestRefusal cause) {
+        Refusal newRefusal = new Refusal(cause.getCode(), cause.getReason(), cause.getDetail());
+        return new FixRequest(
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                newRefusal,
+                pendingEventId,
+                acceptanceMicros);
+    }
+
+    FixRequest withPendingEvent(EventId eventId) {
+        return new FixRequest(
+                id, kind, clOrdId, site, orderId, targetRequestId, terms, quotes, refusal, eventId, acceptanceMicros);
+    }
+
+    FixRequest withAcceptance(long timeMicros) {
+        return new FixRequest(
+                id, kind, clOrdId, site, orderId, targetRequestId, terms, quotes, refusal, pendingEventId, timeMicros);
+    }
+
+    boolean isAcceptedMassCancel() {
+        return acceptanceMicros != 0;
     }
 
     /** Returns the instrument of a mass cancel, or null for all. */
@@ -83,7 +142,7 @@ record FixRequest(
             case AMEND -> new Amend(id, instrument, targetRequestId, terms.price(), terms.quantity());
             case CANCEL, REPLACE -> new Cancel(id, instrument, targetRequestId);
             case MASS_CANCEL -> new MassCancel(id, instrument);
-            case QUOTE_BATCH -> throw new IllegalStateException("quote batch " + id + " is not a venue request");
+            case QUOTE_BATCH, REFUSED -> throw new IllegalStateException(kind + " " + id + " is not a venue request");
         };
     }
 
@@ -95,7 +154,12 @@ record FixRequest(
                 .addNumber("site", site)
                 .addNumber("orderId", orderId)
                 .addNumber("targetRequestId", targetRequestId)
-                .addValue("quotes", quotes);
+                .addValue("quotes", quotes)
+                .addValue("refusal", refusal)
+                .addNumber("acceptanceMicros", acceptanceMicros);
+        if (pendingEventId != null) {
+            json.addObject("pendingEventId", Fill.describeEventId(pendingEventId));
+        }
         if (terms != null) {
             json.addObject("terms", terms);
         }

@@ -1,7 +1,6 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.InstrumentDirectory;
-import dev.mulberry.client.Session;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
@@ -9,6 +8,7 @@ import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.protocol.Reason;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -22,8 +22,9 @@ public final class OrderEntry {
     private final ReportTranslator reports;
 
     public OrderEntry(
-            Session venueSession,
+            VenueSession venueSession,
             InstrumentDirectory directory,
+            InstrumentChecks instrumentChecks,
             OrderStore orders,
             GroupCommit commit,
             MemoryBudget.Share memory,
@@ -31,8 +32,8 @@ public final class OrderEntry {
         this.orders = orders;
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
-        this.requests = new RequestTranslator(orders, venue, directory, memory, output);
-        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, output);
+        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, memory, output);
+        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, output);
         this.reports = new ReportTranslator(orders, venue, pendingQuotes, output);
     }
 
@@ -56,15 +57,19 @@ public final class OrderEntry {
 
     /** Continues what earlier connections left unanswered. No other message or report may be translated meanwhile. */
     PagedTask resumeRequests(StepQueue reportSteps) {
-        orders.deleteExpiredRows();
-        return venue.resumeOpenRequests(pendingQuotes::trackBatch, amend -> {
-            CompletableFuture<Boolean> executed = venue.queryWasExecuted(amend);
+        orders.deleteExpiredRows(Instant.now());
+        return venue.resumeOpenRequests(pendingQuotes::trackBatch, request -> {
+            CompletableFuture<Boolean> executed = venue.queryWasExecuted(request);
             reportSteps.addStep(() -> executed, () -> {
                 if (!executed.join()) {
-                    reports.onRejected(amend.id(), Reason.OUTCOME_UNKNOWN, "the replace is too old to resend");
+                    reports.onRejected(request.id(), Reason.OUTCOME_UNKNOWN, "the replace is too old to resend");
                 }
             });
         });
+    }
+
+    void abortReplacements() {
+        venue.abortReplacements(/* instrument= */ null);
     }
 
     ReportTranslator getReports() {

@@ -1,13 +1,16 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.store.Database;
+import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.fix.store.RecentRows;
 import dev.mulberry.fix.store.RowKey;
 import dev.mulberry.fix.store.Statement;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.Side;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One FIX session's requests and orders. Only the latest changes are in memory. */
 public final class OrderStore {
-    private static final Duration RETENTION = Duration.ofDays(7);
+    static final Duration RETENTION = Duration.ofDays(7);
+
+    /** The JSON field with the time of an ended order's last change. Only {@link Statement#DELETE_EXPIRED_ORDERS} reads it. */
+    static final String END_MICROS = "endMicros";
 
     private record RequestRow(FixRequest request, boolean open) {}
 
@@ -82,6 +88,12 @@ public final class OrderStore {
         findOpenRequest(requestId).ifPresent(request -> writeRequest(new RequestRow(request, /* open= */ false)));
     }
 
+    /** Closes {@code request}, and keeps its answer for a repeat of its ClOrdID. */
+    void saveRefusal(FixRequest request, RequestRefusal refusal) {
+        addRequest(request.withRefusal(refusal));
+        closeRequest(request.id());
+    }
+
     Optional<FixRequest> findOpenRequest(long requestId) {
         return findRequestRow(requestId).filter(RequestRow::open).map(RequestRow::request);
     }
@@ -139,7 +151,7 @@ public final class OrderStore {
                 session,
                 order.id(),
                 order.canFill() ? 1L : 0L,
-                order);
+                order.canFill() ? order : appendEndTime(order));
         return order;
     }
 
@@ -167,6 +179,17 @@ public final class OrderStore {
                         visitor.accept(order);
                     }
                 });
+    }
+
+    /** Finds the unanswered replace of a trader's order whose replacement has been sent to the venue. */
+    Optional<FixRequest> findPlacedReplace(FixOrder order) {
+        if (order.liveRequestId() == order.id() || order.state() == FixOrder.State.ACCEPTED || !order.canFill()) {
+            return Optional.empty();
+        }
+        return findRequest(order.liveRequestId())
+                .flatMap(replacement -> findRequest(replacement.targetRequestId()))
+                .filter(replace -> replace.kind() == FixRequest.Kind.REPLACE
+                        && !replace.clOrdId().equals(order.clOrdId()));
     }
 
     int countPendingReplaces() {
@@ -209,9 +232,9 @@ public final class OrderStore {
                 .flatMap(row -> findOrder(row.orderId()));
     }
 
-    /** Deletes the ended orders and the requests that are older than the retention. Ids are times in microseconds. */
-    void deleteExpiredRows() {
-        long limitId = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RETENTION.toMillis());
+    /** Deletes the orders that ended before the retention period, and the older requests that have no order. Ids are times in microseconds. */
+    void deleteExpiredRows(Instant now) {
+        long limitId = TimeUnit.MILLISECONDS.toMicros(now.minus(RETENTION).toEpochMilli());
         for (Statement statement : List.of(Statement.DELETE_EXPIRED_ORDERS, Statement.DELETE_EXPIRED_REQUESTS)) {
             store.addCleanup(statement, session, limitId);
         }
@@ -255,6 +278,11 @@ public final class OrderStore {
                 return page.size() == PAGE_ROW_COUNT;
             }
         };
+    }
+
+    private static JsonObject.Source appendEndTime(FixOrder order) {
+        long endMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        return json -> order.addFields(json.addNumber(END_MICROS, endMicros));
     }
 
     private static String formatQuoteKey(String symbol, Side side) {

@@ -8,7 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import quickfix.field.ExecType;
+import quickfix.field.Text;
 
 /**
  * Answers each quote message once the venue has answered all requests that it caused. What is awaited follows from the stored
@@ -28,9 +33,13 @@ final class PendingQuotes {
         }
     }
 
-    private record AwaitedRequest(FixRequest request, Batch batch, int entryIndex) {}
+    private record PendingEntry(Batch batch, int index, Set<Long> orderIds) {
+        QuoteBatch.Entry getEntry() {
+            return batch.getQuotes().entries().get(index);
+        }
+    }
 
-    private final Map<Long, List<AwaitedRequest>> awaitedByOrderId = new HashMap<>();
+    private final Map<Long, List<PendingEntry>> entriesByOrderId = new HashMap<>();
     private final OrderStore orders;
     private final VenueRequests venue;
     private final Consumer<OutboundMessage> output;
@@ -44,56 +53,80 @@ final class PendingQuotes {
     void trackBatch(FixRequest row) {
         Batch batch = new Batch(row);
         List<QuoteBatch.Entry> entries = batch.getQuotes().entries();
+        batch.awaitedCount = entries.size();
         for (int index = 0; index < entries.size(); index++) {
-            for (long requestId : entries.get(index).requestIds()) {
-                // A request is absent once it has been closed for longer than the retention.
-                FixRequest request = orders.findRequest(requestId).orElse(null);
-                AwaitedRequest awaited = request == null ? null : new AwaitedRequest(request, batch, index);
-                if (awaited != null && !settleRequest(awaited)) {
-                    batch.awaitedCount++;
-                    awaitedByOrderId
-                            .computeIfAbsent(awaited.request().orderId(), _ -> new ArrayList<>())
-                            .add(awaited);
-                }
-            }
+            Set<Long> orderIds = listRequests(entries.get(index)).stream()
+                    .map(FixRequest::orderId)
+                    .collect(Collectors.toSet());
+            PendingEntry pending = new PendingEntry(batch, index, orderIds);
+            orderIds.forEach(orderId -> entriesByOrderId
+                    .computeIfAbsent(orderId, _ -> new ArrayList<>())
+                    .add(pending));
+            settleEntry(pending);
         }
-        answerIfComplete(batch);
     }
 
-    int countAwaitedRequests(long orderId) {
-        return awaitedByOrderId.getOrDefault(orderId, List.of()).size();
+    int countPendingEntries(long orderId) {
+        return listPendingEntries(orderId).size();
     }
 
     /** A side that has traded out or been cancelled needs neither a new price nor a cancel, so that is no rejection. */
     void onRequestRejected(FixRequest request, RequestRefusal refusal) {
         if (request.createsOrder() || refusal.getReason() != Reason.TARGET_CLOSED) {
-            awaitedByOrderId.getOrDefault(request.orderId(), List.of()).stream()
-                    .filter(awaited -> awaited.request().id() == request.id())
-                    .forEach(awaited -> rejectEntry(awaited, refusal));
+            findEntry(request.orderId(), request.id()).ifPresent(pending -> rejectEntry(pending, refusal));
+        }
+    }
+
+    /** Returns {@code order} with the QuoteID of the quote that caused {@code amendId}, if one did. */
+    FixOrder applyReprice(FixOrder order, long amendId) {
+        return findEntry(order.id(), amendId)
+                .map(pending -> order.withRepriceApplied(
+                        amendId,
+                        pending.batch().getQuotes().quoteId(),
+                        pending.getEntry().entryId()))
+                .orElse(order);
+    }
+
+    void onFill(FixOrder order) {
+        if (order.quote() != null) {
+            findEntry(order.id(), Math.max(order.id(), order.quote().appliedRepriceId()))
+                    .ifPresent(pending -> saveEntry(pending, pending.getEntry().withTrade()));
+            onOrderChanged(order.id());
         }
     }
 
     /** Call after any change to the order or to one of its requests. */
     void onOrderChanged(long orderId) {
-        List<AwaitedRequest> awaitedRequests = awaitedByOrderId.remove(orderId);
-        if (awaitedRequests == null) {
+        List.copyOf(listPendingEntries(orderId)).forEach(this::settleEntry);
+    }
+
+    /** Does nothing until the entry's outcome is known. For a rejected entry, that includes whether it has traded. */
+    private void settleEntry(PendingEntry pending) {
+        boolean settled = true;
+        for (FixRequest request : listRequests(pending.getEntry())) {
+            settled &= settleRequest(pending, request);
+        }
+        QuoteBatch.Entry entry = pending.getEntry();
+        QuoteBatch.Rejection rejection = entry.rejection();
+        if (!settled || (rejection != null && canTrade(entry))) {
             return;
         }
-        for (AwaitedRequest awaited : awaitedRequests) {
-            if (settleRequest(awaited)) {
-                awaited.batch().awaitedCount--;
-                answerIfComplete(awaited.batch());
-            } else {
-                awaitedByOrderId
-                        .computeIfAbsent(orderId, _ -> new ArrayList<>())
-                        .add(awaited);
-            }
+        if (rejection != null && entry.traded()) {
+            reportRejectedSides(entry, rejection);
+        }
+        for (long orderId : pending.orderIds()) {
+            listPendingEntries(orderId).remove(pending);
+            entriesByOrderId.remove(orderId, List.of());
+        }
+        Batch batch = pending.batch();
+        if (--batch.awaitedCount == 0) {
+            orders.closeRequest(batch.row.id());
+            QuoteAnswers.answerBatch(batch.getQuotes(), /* refusal= */ null).ifPresent(output);
         }
     }
 
     /** Returns whether the request's outcome is known, and rejects its entry if its posting ended without having been live. */
-    private boolean settleRequest(AwaitedRequest awaited) {
-        FixRequest request = awaited.request();
+    private boolean settleRequest(PendingEntry pending, FixRequest request) {
         FixOrder order = orders.findOrder(request.orderId()).orElse(null);
         if (order == null) {
             return true;
@@ -103,30 +136,72 @@ final class PendingQuotes {
         }
         boolean wasLive = order.termsEventId() != null || order.filledQuantity() > 0;
         if (!wasLive && !order.canFill()) {
-            rejectEntry(awaited, new RequestRefusal(Reason.UNAVAILABLE, "the quote was cancelled before it was live"));
+            rejectEntry(pending, new RequestRefusal(Reason.UNAVAILABLE, "the quote was cancelled before it was live"));
         }
         return wasLive || !order.canFill();
     }
 
-    /** Cancels the entry's other side too, so that a rejected quote always leaves its instrument unquoted. */
-    private void rejectEntry(AwaitedRequest awaited, RequestRefusal refusal) {
-        Batch batch = awaited.batch();
-        QuoteBatch.Entry entry = batch.getQuotes().entries().get(awaited.entryIndex());
-        if (entry.rejection() == null) {
-            batch.row = batch.row.withQuotes(batch.getQuotes().withRejection(awaited.entryIndex(), refusal));
-            orders.addRequest(batch.row);
-            entry.orderIds()
-                    .forEach(orderId -> orders.findOrder(orderId)
-                            .filter(FixOrder::isCurrentQuote)
-                            .ifPresent(order -> venue.cancelOrder(
-                                    orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL)))));
+    /** Cancels the entry's sides, so that a rejected quote leaves its instrument unquoted, unless a later quote has repriced them. */
+    private void rejectEntry(PendingEntry pending, RequestRefusal refusal) {
+        QuoteBatch.Entry entry = pending.getEntry();
+        if (entry.rejection() != null) {
+            return;
+        }
+        saveEntry(pending, entry.withRejection(refusal));
+        for (FixOrder order : listSides(entry)) {
+            if (order.isCurrentQuote()
+                    && !followsEntry(Objects.requireNonNull(order.quote()).sentRepriceId(), entry)) {
+                venue.cancelOrder(orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL)));
+            }
         }
     }
 
-    private void answerIfComplete(Batch batch) {
-        if (batch.awaitedCount == 0) {
-            orders.closeRequest(batch.row.id());
-            QuoteAnswers.answerBatch(batch.getQuotes(), /* refusal= */ null).ifPresent(output);
+    private boolean canTrade(QuoteBatch.Entry entry) {
+        return listSides(entry).stream()
+                .anyMatch(order -> order.canFill()
+                        && !followsEntry(Objects.requireNonNull(order.quote()).appliedRepriceId(), entry));
+    }
+
+    /** The answer will call the entry accepted, so each of its sides needs a report of its end. */
+    private void reportRejectedSides(QuoteBatch.Entry entry, QuoteBatch.Rejection rejection) {
+        for (FixOrder order : listSides(entry)) {
+            if (order.state() == FixOrder.State.REJECTED) {
+                FixOrder ended = orders.saveOrder(order.withState(FixOrder.State.CANCELLED));
+                output.accept(Answers.describeOrder(ended, ExecType.CANCELED).set(Text.FIELD, rejection.text()));
+            }
         }
+    }
+
+    private void saveEntry(PendingEntry pending, QuoteBatch.Entry entry) {
+        Batch batch = pending.batch();
+        batch.row = batch.row.withQuotes(batch.getQuotes().withEntry(pending.index(), entry));
+        orders.addRequest(batch.row);
+    }
+
+    private Optional<PendingEntry> findEntry(long orderId, long requestId) {
+        return listPendingEntries(orderId).stream()
+                .filter(pending -> pending.getEntry().requestIds().contains(requestId))
+                .findAny();
+    }
+
+    private List<PendingEntry> listPendingEntries(long orderId) {
+        return entriesByOrderId.getOrDefault(orderId, List.of());
+    }
+
+    /** A request is absent once it has been closed for longer than the retention. */
+    private List<FixRequest> listRequests(QuoteBatch.Entry entry) {
+        return entry.requestIds().stream()
+                .flatMap(requestId -> orders.findRequest(requestId).stream())
+                .toList();
+    }
+
+    private List<FixOrder> listSides(QuoteBatch.Entry entry) {
+        return entry.orderIds().stream()
+                .flatMap(orderId -> orders.findOrder(orderId).stream())
+                .toList();
+    }
+
+    private static boolean followsEntry(long requestId, QuoteBatch.Entry entry) {
+        return entry.requestIds().stream().allMatch(entryRequestId -> entryRequestId < requestId);
     }
 }

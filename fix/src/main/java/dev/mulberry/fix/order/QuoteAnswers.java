@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.MsgType;
 import quickfix.field.NoQuoteEntries;
@@ -32,13 +33,14 @@ final class QuoteAnswers {
     private QuoteAnswers() {}
 
     /**
-     * Returns the answer, unless the QuoteResponseLevel asks for none.
+     * Returns the answer, unless the QuoteResponseLevel asks for none. An entry that has traded is never called rejected, but Text
+     * says why it was withdrawn.
      *
      * @param refusal rejects the message as a whole
      */
     static Optional<OutboundMessage> answerBatch(QuoteBatch batch, @Nullable RequestRefusal refusal) {
         List<QuoteBatch.Entry> rejectedEntries = batch.entries().stream()
-                .filter(entry -> entry.rejection() != null)
+                .filter(entry -> entry.rejection() != null && !entry.traded())
                 .toList();
         QuoteBatch.Rejection rejection = refusal != null
                 ? QuoteBatch.Rejection.of(refusal)
@@ -57,8 +59,14 @@ final class QuoteAnswers {
                                         ? batch.entries().getFirst().symbol()
                                         : "")
                         .set(QuoteStatus.FIELD, rejection == null ? encodeSuccess(batch) : QuoteStatus.REJECTED);
-        return Optional.of(
-                answer.set(QuoteID.FIELD, batch.quoteId()).set(Text.FIELD, rejection == null ? "" : rejection.text()));
+        String text = rejection != null
+                ? rejection.text()
+                : batch.entries().stream()
+                        .flatMap(entry -> Stream.ofNullable(entry.rejection()))
+                        .map(QuoteBatch.Rejection::text)
+                        .findFirst()
+                        .orElse("");
+        return Optional.of(answer.set(QuoteID.FIELD, batch.quoteId()).set(Text.FIELD, text));
     }
 
     private static OutboundMessage acknowledgeMassQuote(

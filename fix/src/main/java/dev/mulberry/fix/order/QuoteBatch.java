@@ -19,6 +19,7 @@ record QuoteBatch(String messageType, String quoteId, String responseLevel, List
     /**
      * @param requestIds the venue requests that carry the entry out
      * @param orderIds the postings that are its sides once they have run
+     * @param traded whether a side has filled on the entry's terms
      */
     record Entry(
             String setId,
@@ -26,7 +27,16 @@ record QuoteBatch(String messageType, String quoteId, String responseLevel, List
             String symbol,
             List<Long> requestIds,
             List<Long> orderIds,
-            @Nullable Rejection rejection) {}
+            @Nullable Rejection rejection,
+            boolean traded) {
+        Entry withRejection(RequestRefusal refusal) {
+            return new Entry(setId, entryId, symbol, requestIds, orderIds, Rejection.of(refusal), traded);
+        }
+
+        Entry withTrade() {
+            return new Entry(setId, entryId, symbol, requestIds, orderIds, rejection, /* traded= */ true);
+        }
+    }
 
     record Rejection(Reason reason, String text) {
         static Rejection of(RequestRefusal refusal) {
@@ -39,18 +49,9 @@ record QuoteBatch(String messageType, String quoteId, String responseLevel, List
                 message.getType(), message.getText(QuoteID.FIELD), message.getText(QuoteResponseLevel.FIELD), entries);
     }
 
-    QuoteBatch withRejection(int entryIndex, RequestRefusal refusal) {
+    QuoteBatch withEntry(int entryIndex, Entry entry) {
         List<Entry> newEntries = new ArrayList<>(entries);
-        Entry entry = entries.get(entryIndex);
-        newEntries.set(
-                entryIndex,
-                new Entry(
-                        entry.setId(),
-                        entry.entryId(),
-                        entry.symbol(),
-                        entry.requestIds(),
-                        entry.orderIds(),
-                        Rejection.of(refusal)));
+        newEntries.set(entryIndex, entry);
         return new QuoteBatch(messageType, quoteId, responseLevel, newEntries);
     }
 }

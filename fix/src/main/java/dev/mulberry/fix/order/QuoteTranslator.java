@@ -11,11 +11,12 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.MsgType;
 import quickfix.field.NoQuoteEntries;
@@ -27,8 +28,9 @@ import quickfix.field.QuoteID;
 import quickfix.field.QuoteSetID;
 
 /**
- * Turns a dealer's quotes into postings. A session has one quote per instrument, with one posting per side. A new size
- * cancels the side's posting and posts another, so it means "open now" whatever has filled; a new price alone is an amend.
+ * Turns a dealer's quotes into postings. A session has one quote per instrument, with one posting per side. A size
+ * cancels the side's posting and posts another, so it means "open now" whatever has filled. That holds for an unchanged size too,
+ * because a fill may be on its way from another site. A price alone is an amend.
  */
 final class QuoteTranslator {
     /** Bounds one step, because a message is consumed as a whole. */
@@ -51,6 +53,7 @@ final class QuoteTranslator {
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
     private final InstrumentDirectory directory;
+    private final InstrumentChecks instrumentChecks;
     private final Consumer<OutboundMessage> output;
 
     QuoteTranslator(
@@ -58,11 +61,13 @@ final class QuoteTranslator {
             VenueRequests venue,
             PendingQuotes pendingQuotes,
             InstrumentDirectory directory,
+            InstrumentChecks instrumentChecks,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.directory = directory;
+        this.instrumentChecks = instrumentChecks;
         this.output = output;
     }
 
@@ -91,21 +96,21 @@ final class QuoteTranslator {
             return;
         }
         List<Change> changes = listChanges(message);
-        if (changes.isEmpty() || changes.size() > MAX_ENTRY_COUNT) {
-            throw new RequestRefusal(
-                    Reason.INVALID_ARGUMENT,
-                    "expected 1 to " + MAX_ENTRY_COUNT + " quote entries, got " + changes.size());
+        if (changes.isEmpty() || isCancel(message)) {
+            requireEntryCount(changes.size());
         }
         List<QuoteBatch.Entry> entries = new ArrayList<>();
         for (Change change : changes) {
-            QuoteBatch.Rejection rejection = applyChange(message, change);
+            QuoteBatch.Rejection rejection =
+                    isCancel(message) ? cancelQuote(change) : replaceQuote(message, change, changes.size());
             entries.add(new QuoteBatch.Entry(
                     change.quoteSet().getText(QuoteSetID.FIELD),
                     change.entry().getText(QuoteEntryID.FIELD),
                     change.entry().getSymbol(),
                     change.requestIds(),
                     change.orderIds(),
-                    rejection));
+                    rejection,
+                    /* traded= */ false));
         }
         pendingQuotes.trackBatch(venue.storeQuoteBatch(repeatKey, QuoteBatch.of(message, entries)));
     }
@@ -123,87 +128,116 @@ final class QuoteTranslator {
         return changes;
     }
 
-    /** A refused quote still withdraws the previous one, whose prices the dealer no longer stands by. */
-    private QuoteBatch.@Nullable Rejection applyChange(InboundMessage message, Change change) {
-        Map<Side, FixOrder> previousSides = new EnumMap<>(Side.class);
-        QuoteBatch.Rejection rejection = null;
-        try {
-            String symbol = change.entry().parseSymbol();
-            for (Side side : List.of(Side.BUY, Side.SELL)) {
-                orders.findQuote(symbol, side)
-                        .filter(FixOrder::isCurrentQuote)
-                        .ifPresent(order -> previousSides.put(side, order));
-            }
-            if (!isCancel(message)) {
-                placeSides(message, change, previousSides);
-            }
-        } catch (RequestRefusal refusal) {
-            rejection = QuoteBatch.Rejection.of(refusal);
+    private static void requireEntryCount(int entryCount) throws RequestRefusal {
+        if (entryCount == 0 || entryCount > MAX_ENTRY_COUNT) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT, "expected 1 to " + MAX_ENTRY_COUNT + " quote entries, got " + entryCount);
         }
-        previousSides.values().forEach(order -> withdrawSide(order, change));
-        return rejection;
     }
 
-    /** Empties {@code previousSides}. Cancels come first, so that no old side can trade beside a new one. */
-    private void placeSides(InboundMessage message, Change change, Map<Side, FixOrder> previousSides)
+    private QuoteBatch.@Nullable Rejection cancelQuote(Change change) {
+        try {
+            String givenSymbol = change.entry().parseSymbol();
+            List<String> symbols = change.entry().listPossibleSymbols().stream()
+                    .filter(symbol -> directory.findBySymbol(symbol) != null
+                            || !listLastSides(symbol).isEmpty())
+                    .toList();
+            if (symbols.isEmpty()) {
+                throw new RequestRefusal(Reason.UNKNOWN_INSTRUMENT, "Symbol '" + givenSymbol + "' was not found");
+            }
+            withdrawSides(listLastSides(symbols.getFirst()), change);
+            return null;
+        } catch (RequestRefusal refusal) {
+            return QuoteBatch.Rejection.of(refusal);
+        }
+    }
+
+    /** A refused quote still withdraws the previous one, whose prices the dealer no longer stands by. */
+    private QuoteBatch.@Nullable Rejection replaceQuote(InboundMessage message, Change change, int entryCount) {
+        List<FixOrder> lastSides = listLastSides(change.entry().getSymbol());
+        try {
+            requireEntryCount(entryCount);
+            List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
+            Map<Side, FixOrder> repricedSides = selectRepricedSides(sides, lastSides);
+            requireValidSides(sides, repricedSides.values(), Booking.parseBooking(message));
+            // Cancels come first, so that no old side can trade beside a new one.
+            withdrawSides(
+                    lastSides.stream()
+                            .filter(order ->
+                                    !repricedSides.containsKey(order.terms().side()))
+                            .toList(),
+                    change);
+            sides.forEach(terms -> placeSide(message, change, terms, repricedSides.get(terms.side())));
+            return null;
+        } catch (RequestRefusal refusal) {
+            change.entry().listPossibleSymbols().forEach(symbol -> withdrawSides(listLastSides(symbol), change));
+            return QuoteBatch.Rejection.of(refusal);
+        }
+    }
+
+    private static Map<Side, FixOrder> selectRepricedSides(List<Terms> sides, List<FixOrder> lastSides) {
+        Map<Side, FixOrder> repricedSides = new EnumMap<>(Side.class);
+        for (FixOrder order : lastSides) {
+            Side side = order.terms().side();
+            if (order.isCurrentQuote() && sides.stream().anyMatch(terms -> terms.side() == side && isReprice(terms))) {
+                repricedSides.put(side, order);
+            }
+        }
+        return repricedSides;
+    }
+
+    private void requireValidSides(List<Terms> sides, Collection<FixOrder> repricedSides, @Nullable Booking booking)
             throws RequestRefusal {
-        List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
-        if (!sides.isEmpty()
-                && sides.stream().allMatch(terms -> isReprice(terms) && !previousSides.containsKey(terms.side()))) {
+        for (Terms terms : sides) {
+            instrumentChecks.requireValidTerms(terms);
+        }
+        if (!sides.isEmpty() && repricedSides.isEmpty() && sides.stream().allMatch(QuoteTranslator::isReprice)) {
             throw new RequestRefusal(Reason.UNKNOWN_TARGET, "there is no quote to reprice, so a price needs a size");
         }
-        if (sides.stream().anyMatch(QuoteTranslator::isReprice)
-                && previousSides.values().stream()
-                        .anyMatch(order ->
-                                pendingQuotes.countAwaitedRequests(order.id()) >= MAX_UNANSWERED_REPRICE_COUNT)) {
-            throw new RequestRefusal(
-                    Reason.OVERLOADED, "the quote has " + MAX_UNANSWERED_REPRICE_COUNT + " unanswered price changes");
-        }
-        Map<Side, FixOrder> keptSides = new EnumMap<>(Side.class);
-        for (Terms terms : sides) {
-            FixOrder previous = previousSides.get(terms.side());
-            if (previous != null && (isReprice(terms) || isUnchanged(previous, terms, message))) {
-                keptSides.put(terms.side(), previous);
-                previousSides.remove(terms.side());
+        for (FixOrder order : repricedSides) {
+            if (booking != null && !booking.equals(order.booking())) {
+                throw new RequestRefusal(
+                        Reason.INVALID_ARGUMENT, "Account and Parties can change only together with a size");
+            }
+            if (pendingQuotes.countPendingEntries(order.id()) >= MAX_UNANSWERED_REPRICE_COUNT) {
+                throw new RequestRefusal(
+                        Reason.OVERLOADED,
+                        "the quote has " + MAX_UNANSWERED_REPRICE_COUNT + " unanswered price changes");
             }
         }
-        previousSides.values().forEach(order -> withdrawSide(order, change));
-        previousSides.clear();
-        sides.forEach(terms -> placeSide(message, change, terms, keptSides.get(terms.side())));
     }
 
-    private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder kept) {
-        if (kept == null && isReprice(terms)) {
-            return;
-        }
-        FixOrder order = kept != null ? kept : venue.sendNewOrder("", terms, Booking.parseBooking(message));
-        if (kept == null) {
+    private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder repriced) {
+        if (repriced != null) {
+            long amendId = venue.sendRequest(Kind.AMEND, "", repriced, terms);
+            orders.saveOrder(repriced.withRepriceSent(amendId));
+            change.requestIds().add(amendId);
+            change.orderIds().add(repriced.id());
+        } else if (!isReprice(terms)) {
+            FixOrder order = venue.sendNewOrder("", terms, Booking.parseBooking(message));
+            orders.saveQuote(order.withNewQuote(
+                    message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD)));
             change.requestIds().add(order.id());
-        } else if (isReprice(terms)) {
-            change.requestIds().add(venue.sendRequest(Kind.AMEND, "", order, terms));
+            change.orderIds().add(order.id());
         }
-        change.orderIds().add(order.id());
-        orders.saveQuote(order.withQuote(
-                message.getText(QuoteID.FIELD),
-                new FixOrder.QuoteSide(
-                        change.entry().getText(QuoteEntryID.FIELD), terms.price(), /* withdrawn= */ false)));
     }
 
-    private void withdrawSide(FixOrder order, Change change) {
-        change.requestIds()
-                .add(venue.sendRequest(Kind.CANCEL, "", orders.saveOrder(order.withQuoteWithdrawn()), order.terms()));
+    /** Also cancels a side whose earlier cancel is unanswered, so that the answer to this message cannot precede its end. */
+    private void withdrawSides(List<FixOrder> sides, Change change) {
+        for (FixOrder order : sides) {
+            if (order.canFill() && order.state() != FixOrder.State.PENDING_CANCEL) {
+                change.requestIds()
+                        .add(venue.sendRequest(
+                                Kind.CANCEL, "", orders.saveOrder(order.withQuoteWithdrawn()), order.terms()));
+            }
+        }
     }
 
-    /** Such a side keeps its time priority. A mass cancel or an amend that is in flight rules it out. */
-    private boolean isUnchanged(FixOrder previous, Terms terms, InboundMessage message) {
-        return previous.state() == FixOrder.State.ACCEPTED
-                && venue.followsAllMassCancels(previous.id())
-                && Objects.requireNonNull(previous.quote()).requestedPrice() == terms.price()
-                && previous.terms().price() == terms.price()
-                && previous.terms().minQuantity() == terms.minQuantity()
-                && previous.computeLeavesQuantity() == terms.quantity()
-                && previous.inDoubtQuantity() == 0
-                && Objects.equals(previous.booking(), Booking.parseBooking(message));
+    /** Returns the postings of the last quote on each side, which may have ended. */
+    private List<FixOrder> listLastSides(String symbol) {
+        return Stream.of(Side.BUY, Side.SELL)
+                .flatMap(side -> orders.findQuote(symbol, side).stream())
+                .toList();
     }
 
     private static boolean isReprice(Terms terms) {

@@ -50,6 +50,7 @@ final class ReportTranslator {
     /** Reports every fill, including those of orders that were placed through another session. */
     void onFill(Report report, Instrument instrument) {
         FixOrder order = findOrder(report, report.requestId())
+                .map(found -> acceptReplacement(found, report))
                 .map(found -> orders.saveOrder(found.withFill(report.price(), report.quantity())))
                 .orElse(null);
         if (order != null && !report.maker()) {
@@ -73,6 +74,7 @@ final class ReportTranslator {
         output.accept(Answers.describeFill(fill, order));
         if (order != null) {
             cancelIfExhausted(order);
+            pendingQuotes.onFill(order);
         }
     }
 
@@ -83,6 +85,7 @@ final class ReportTranslator {
     void onReport(Report report) {
         FixOrder order = findOrder(
                         report, report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
+                .map(found -> acceptReplacement(found, report))
                 .map(found -> TERMS_REPORT_TYPES.contains(report.type()) ? acceptTerms(found, report) : found)
                 .orElse(null);
         if (order == null) {
@@ -126,6 +129,16 @@ final class ReportTranslator {
         return accepted;
     }
 
+    /** Answers a trader's replace once {@code report} shows that the venue has accepted the replacement. */
+    private FixOrder acceptReplacement(FixOrder order, Report report) {
+        if (report.requestId() != order.liveRequestId() || report.type() == ReportType.REJECTED) {
+            return order;
+        }
+        return orders.findPlacedReplace(order)
+                .map(replace -> reportReplacement(order, replace, Objects.requireNonNull(replace.terms())))
+                .orElse(order);
+    }
+
     private void translateReport(Report report, FixOrder order, @Nullable FixRequest request) {
         switch (report.type()) {
             case POSTED, QUEUED, RESTING -> {
@@ -144,14 +157,15 @@ final class ReportTranslator {
                 }
             }
             case AMEND_PENDING -> {
+                orders.findOpenRequest(report.requestId())
+                        .ifPresent(amend -> orders.addRequest(amend.withPendingEvent(report.eventId())));
                 State state =
                         request != null && order.state() == State.ACCEPTED ? State.PENDING_REPLACE : order.state();
                 sendAnswer(changeState(order, state, ExecType.PENDING_REPLACE), request, order);
             }
             case AMENDED ->
                 reportReplacement(
-                        order,
-                        order.liveRequestId(),
+                        pendingQuotes.applyReprice(order, report.requestId()),
                         request,
                         order.terms().withPriceAndQuantity(report.price(), report.quantity()));
             case CANCEL_PENDING -> onCancelPending(order, request);
@@ -170,14 +184,22 @@ final class ReportTranslator {
             // The replayed report stream has answered the copy that an earlier connection sent.
             return;
         }
+        if (request.kind() == Kind.CANCEL && request.clOrdId().isEmpty()) {
+            // No client would repeat the gateway's own cancel, so it stays open for the next logon.
+            return;
+        }
         boolean mayHaveRun = reason == Reason.OUTCOME_UNKNOWN || venue.wasResent(requestId);
         if (mayHaveRun && request.createsOrder()) {
             venue.withdrawOrder(request);
         } else if (mayHaveRun && request.kind() == Kind.AMEND) {
             venue.withdrawAmend(request);
+            pendingQuotes.onRequestRejected(request, new RequestRefusal(Reason.OUTCOME_UNKNOWN, detail));
         } else {
             orders.closeRequest(requestId);
             rejectRequest(request, mayHaveRun ? Reason.OUTCOME_UNKNOWN : reason, detail);
+            if (request.kind() == Kind.AMEND && !request.clOrdId().isEmpty() && venue.hasTimedOut(request)) {
+                orders.findOrder(request.orderId()).filter(FixOrder::canFill).ifPresent(venue::cancelOrder);
+            }
         }
         pendingQuotes.onOrderChanged(request.orderId());
     }
@@ -214,14 +236,10 @@ final class ReportTranslator {
         return orders.getUnconfirmedFills()
                 .removeFillsThrough(
                         new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), this::bustFill)
-                .andThen(venue.cancelLostOrders(order -> {
-                    EventId event = order.termsEventId();
-                    return event != null
-                            && event.shard() == lastSurvivor.shard()
-                            && event.origin() == lastSurvivor.origin()
-                            && event.position() > lastValidPosition
-                            && event.position() < incarnationEnd;
-                }));
+                .andThen(venue.cancelLostOrders(event -> event.shard() == lastSurvivor.shard()
+                        && event.origin() == lastSurvivor.origin()
+                        && event.position() > lastValidPosition
+                        && event.position() < incarnationEnd));
     }
 
     private void bustFill(Fill fill) {
@@ -255,7 +273,8 @@ final class ReportTranslator {
     private void onCancelled(Report report, FixOrder order, @Nullable FixRequest request) {
         boolean live = order.canFill() && report.targetRequestId() == order.liveRequestId();
         boolean replace = request != null && request.kind() == Kind.REPLACE;
-        if (request != null && replace && live && order.state() == State.PENDING_REPLACE) {
+        boolean replaceable = replace && live && order.state() == State.PENDING_REPLACE;
+        if (request != null && replaceable && !venue.hasTimedOut(request)) {
             placeReplacement(order, request);
             return;
         }
@@ -265,26 +284,30 @@ final class ReportTranslator {
             OutboundMessage answer = changeState(order, State.CANCELLED, ExecType.CANCELED)
                     .set(Text.FIELD, omitsReason ? "" : report.reason());
             sendAnswer(answer, replace ? null : request, order);
+            orders.findPlacedReplace(order).ifPresent(placed -> rejectRequest(placed, Reason.TARGET_CLOSED, ""));
         }
         if (request != null && (replace || !live)) {
-            rejectRequest(request, Reason.TARGET_CLOSED, "");
+            rejectRequest(
+                    request,
+                    Reason.TARGET_CLOSED,
+                    replaceable ? "the replace timed out, so its order was only cancelled" : "");
         }
     }
 
     /** The old order's fills are final now, so the new one asks for exactly what is left of the new total. */
     private void placeReplacement(FixOrder order, FixRequest request) {
         Terms terms = Objects.requireNonNull(request.terms());
-        long liveRequestId = terms.quantity() > order.filledQuantity()
-                ? venue.sendRequest(Kind.ORDER, "", order, terms.subtractFills(order.filledQuantity()))
-                : order.liveRequestId();
-        reportReplacement(
-                order,
-                liveRequestId,
-                request,
-                terms.withPriceAndQuantity(terms.price(), Math.max(terms.quantity(), order.filledQuantity())));
+        if (terms.quantity() > order.filledQuantity()) {
+            long liveRequestId = venue.sendReplacement(request, terms.subtractFills(order.filledQuantity()));
+            orders.saveOrder(order.withReplacement(liveRequestId, order.clOrdId(), order.terms())
+                    .withState(State.PENDING_REPLACE));
+        } else {
+            reportReplacement(order, request, terms.withPriceAndQuantity(terms.price(), order.filledQuantity()));
+        }
     }
 
-    private void reportReplacement(FixOrder order, long liveRequestId, @Nullable FixRequest request, Terms terms) {
+    private FixOrder reportReplacement(FixOrder order, @Nullable FixRequest request, Terms terms) {
+        long liveRequestId = order.liveRequestId();
         // An amend by another session does not end this session's pending replace.
         FixOrder replaced = orders.saveOrder(
                 request == null
@@ -294,6 +317,7 @@ final class ReportTranslator {
                                 liveRequestId, order.quote() == null ? request.clOrdId() : order.clOrdId(), terms));
         sendAnswer(Answers.describeOrder(replaced, ExecType.REPLACED), request, order);
         cancelIfExhausted(replaced);
+        return replaced;
     }
 
     private void rejectRequest(FixRequest request, Reason reason, String detail) {
@@ -301,11 +325,13 @@ final class ReportTranslator {
                 reason == Reason.TARGET_CLOSED ? CxlRejReason.TOO_LATE_TO_CANCEL : RequestRefusal.OTHER,
                 reason,
                 detail);
+        if (!request.clOrdId().isEmpty() && !request.createsOrder()) {
+            orders.saveRefusal(request, refusal);
+        }
         if (request.kind() == Kind.MASS_CANCEL) {
             answerMassCancel(request, refusal);
             return;
         }
-        pendingQuotes.onRequestRejected(request, refusal);
         FixOrder order = orders.findOrder(request.orderId()).orElse(null);
         if (!request.createsOrder()) {
             if (order != null && order.state() == State.PENDING_REPLACE && request.kind() != Kind.CANCEL) {
@@ -322,7 +348,9 @@ final class ReportTranslator {
             if (order.quote() == null) {
                 output.accept(answer.set(Text.FIELD, refusal.getText()));
             }
+            orders.findPlacedReplace(order).ifPresent(replace -> rejectRequest(replace, reason, detail));
         }
+        pendingQuotes.onRequestRejected(request, refusal);
     }
 
     private void answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
@@ -330,8 +358,7 @@ final class ReportTranslator {
             QuoteAnswers.answerBatch(request.quotes(), refusal).ifPresent(output);
             return;
         }
-        output.accept(Answers.answerMassCancel(
-                request.clOrdId(), request.terms() == null ? Answers.ALL_ORDERS : Answers.ONE_SECURITY, refusal));
+        output.accept(Answers.answerMassCancel(request, refusal));
     }
 
     private OutboundMessage changeState(FixOrder order, State state, char execType) {

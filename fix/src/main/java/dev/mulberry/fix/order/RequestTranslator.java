@@ -37,6 +37,7 @@ final class RequestTranslator {
     private final OrderStore orders;
     private final VenueRequests venue;
     private final InstrumentDirectory directory;
+    private final InstrumentChecks instrumentChecks;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
@@ -44,11 +45,13 @@ final class RequestTranslator {
             OrderStore orders,
             VenueRequests venue,
             InstrumentDirectory directory,
+            InstrumentChecks instrumentChecks,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.directory = directory;
+        this.instrumentChecks = instrumentChecks;
         this.memory = memory;
         this.output = output;
     }
@@ -80,14 +83,43 @@ final class RequestTranslator {
 
     private void onRequest(InboundMessage message) throws RequestRefusal {
         String clOrdId = message.getText(ClOrdID.FIELD);
-        if (orders.findRequest(clOrdId).isPresent()) {
-            if (!message.isPossibleRepeat()) {
-                throw new RequestRefusal(
-                        RequestRefusal.DUPLICATE, Reason.REQUEST_ID_REUSED, "ClOrdID has been used before");
-            }
-            orders.findOrder(clOrdId).ifPresent(order -> output.accept(Answers.describeStatus(order)));
+        FixRequest original = orders.findRequest(clOrdId).orElse(null);
+        if (original != null) {
+            answerRepeat(message, original);
             return;
         }
+        try {
+            translateRequest(clOrdId, message);
+        } catch (RequestRefusal refusal) {
+            venue.storeRefusal(clOrdId, refusal);
+            throw refusal;
+        }
+    }
+
+    private void answerRepeat(InboundMessage message, FixRequest original) throws RequestRefusal {
+        RequestRefusal duplicate =
+                new RequestRefusal(RequestRefusal.DUPLICATE, Reason.REQUEST_ID_REUSED, "ClOrdID has been used before");
+        if (!message.isPossibleRepeat()) {
+            throw duplicate;
+        }
+        if (original.refusal() != null) {
+            RequestRefusal refusal = original.refusal().toRequestRefusal();
+            output.accept(
+                    message.getType().equals(MsgType.ORDER_SINGLE)
+                            ? Answers.rejectOrder(message, null, ExecType.ORDER_STATUS, refusal)
+                            : describeRefusal(message, refusal));
+        } else if (original.kind() != Kind.MASS_CANCEL
+                || !message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
+            output.accept(
+                    Answers.describeStatus(orders.findOrder(original.orderId()).orElseThrow(() -> duplicate)));
+        } else if (original.isAcceptedMassCancel()
+                || orders.findOpenRequest(original.id()).isEmpty()) {
+            // Otherwise its first answer is still to come.
+            output.accept(Answers.answerMassCancel(original, /* refusal= */ null));
+        }
+    }
+
+    private void translateRequest(String clOrdId, InboundMessage message) throws RequestRefusal {
         switch (message.getType()) {
             case MsgType.ORDER_SINGLE ->
                 venue.sendNewOrder(clOrdId, parseTerms(message, 0), Booking.parseBooking(message));
@@ -128,6 +160,10 @@ final class RequestTranslator {
             throw new RequestRefusal(
                     Reason.OVERLOADED, "the session has " + MAX_PENDING_REPLACE_COUNT + " pending replaces");
         } else {
+            if (terms.quantity() > order.filledQuantity()) {
+                instrumentChecks.requireNoHalt(terms);
+                instrumentChecks.requireValidTerms(terms.subtractFills(order.filledQuantity()));
+            }
             venue.sendRequest(Kind.REPLACE, clOrdId, orders.saveOrder(order.withState(State.PENDING_REPLACE)), terms);
         }
     }

@@ -36,7 +36,7 @@ public final class VenueBridge implements SessionListener {
     private final InstrumentDirectory directory;
     private final ReportCursor.ResumePoint resumePoint;
     private final StepQueue steps;
-
+    private final boolean cancelsOnDisconnect;
     private final Consumer<String> logoutAction;
     private final CompletableFuture<Session> venueSession;
     private @Nullable Translators translators;
@@ -45,6 +45,7 @@ public final class VenueBridge implements SessionListener {
             MulberryClient client,
             List<InetSocketAddress> siteAddresses,
             SessionOptions options,
+            boolean cancelsOnDisconnect,
             ReportCursor.ResumePoint resumePoint,
             StepQueue steps,
             Consumer<String> logoutAction) {
@@ -52,6 +53,7 @@ public final class VenueBridge implements SessionListener {
         this.directory = client.getInstrumentDirectory();
         this.resumePoint = resumePoint;
         this.steps = steps;
+        this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.logoutAction = logoutAction;
         this.venueSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
     }
@@ -112,6 +114,10 @@ public final class VenueBridge implements SessionListener {
         steps.addStep(() -> {
             getOrders().recordAcknowledgement(request.requestId());
             getReports().onRejected(request.requestId(), reason, detail);
+            if (request.isCancel() && reason == Reason.OVERLOADED) {
+                // The client library is full. The next logon repeats the gateway's own cancels.
+                logoutAction.accept(reason + ": " + detail + "; log on again to continue");
+            }
         });
     }
 
@@ -126,6 +132,14 @@ public final class VenueBridge implements SessionListener {
     @Override
     public void onHistoryLost(EventId lastSurvivor) {
         steps.addTask(0, PagedTask.createLazily(() -> getReports().onHistoryLost(lastSurvivor)));
+    }
+
+    /** Cancel-on-disconnect may run before the session has reconnected, and a replacement placed after it would escape it. */
+    @Override
+    public void onDisconnected(MulberryException cause) {
+        if (cancelsOnDisconnect) {
+            steps.addStep(() -> getOrders().abortReplacements());
+        }
     }
 
     @Override

@@ -1,10 +1,11 @@
 package dev.mulberry.fix.order;
 
-import dev.mulberry.client.Session;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.FixRequest.Kind;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -28,10 +29,13 @@ final class VenueRequests {
     /** After this long, an order that may never have reached the venue is cancelled instead of being placed late. */
     static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
 
+    /** The client library's request timeout, less a margin for ids that lead the clock. */
+    private static final Duration MIN_TIMEOUT_AGE = MAX_RESEND_AGE.minusSeconds(1);
+
     /** What a request takes in the client library until the venue acknowledges it. */
     private static final int REQUEST_HEAP_BYTES = 256;
 
-    private final Session venue;
+    private final VenueSession venue;
     private final OrderStore orders;
     private final GroupCommit commit;
     private final MemoryBudget.Share memory;
@@ -41,16 +45,12 @@ final class VenueRequests {
     private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
     private long lastRequestId;
 
-    /** Starts above all stored ids, because an earlier connection may have caused a mass cancel. */
-    private long lastMassCancelId;
-
-    VenueRequests(Session venue, OrderStore orders, GroupCommit commit, MemoryBudget.Share memory) {
+    VenueRequests(VenueSession venue, OrderStore orders, GroupCommit commit, MemoryBudget.Share memory) {
         this.venue = venue;
         this.orders = orders;
         this.commit = commit;
         this.memory = memory;
         this.lastRequestId = orders.getLastRequestId();
-        this.lastMassCancelId = lastRequestId;
     }
 
     LogonDetails getLogon() {
@@ -75,27 +75,53 @@ final class VenueRequests {
         return id;
     }
 
-    /** Sends a mass cancel. {@code quotes} is the QuoteCancel to answer, or null for an OrderMassCancelRequest. */
-    void sendMassCancel(String clOrdId, @Nullable Instrument instrument, @Nullable QuoteBatch quotes) {
-        if (!isDealer()) {
-            // A replacement placed after this mass cancel would escape it.
-            orders.listPendingReplaces().stream()
-                    .filter(order -> order.terms().isInScope(instrument))
-                    .forEach(this::abortReplacement);
-        }
-        lastMassCancelId = allocateRequestId();
-        Terms scope = instrument == null ? null : new Terms(instrument, Side.NULL_VAL, 0, 0, 0, TimeInForce.NULL_VAL);
-        storeAndSend(new FixRequest(
-                lastMassCancelId, Kind.MASS_CANCEL, clOrdId, getLogon().getSite(), 0, 0, scope, quotes));
+    /** Sends the order that {@code replace} asks for, and returns its id. */
+    long sendReplacement(FixRequest replace, Terms remainder) {
+        long id = allocateRequestId();
+        storeAndSend(
+                new FixRequest(id, Kind.ORDER, "", getLogon().getSite(), replace.orderId(), replace.id(), remainder));
+        return id;
     }
 
-    boolean followsAllMassCancels(long requestId) {
-        return requestId > lastMassCancelId;
+    /** Sends a mass cancel. {@code quotes} is the QuoteCancel to answer, or null for an OrderMassCancelRequest. */
+    void sendMassCancel(String clOrdId, @Nullable Instrument instrument, @Nullable QuoteBatch quotes) {
+        // A replacement placed after this mass cancel would escape it.
+        abortReplacements(instrument);
+        Terms scope = instrument == null ? null : new Terms(instrument, Side.NULL_VAL, 0, 0, 0, TimeInForce.NULL_VAL);
+        storeAndSend(new FixRequest(
+                        allocateRequestId(),
+                        Kind.MASS_CANCEL,
+                        clOrdId,
+                        getLogon().getSite(),
+                        0,
+                        0,
+                        scope)
+                .withQuotes(quotes));
+    }
+
+    /** Remembers a message that the gateway itself has rejected. */
+    void storeRefusal(String clOrdId, RequestRefusal refusal) {
+        orders.saveRefusal(
+                new FixRequest(
+                        allocateRequestId(), Kind.REFUSED, clOrdId, getLogon().getSite(), 0, 0, null),
+                refusal);
+    }
+
+    /** Returns whether {@code request} has waited for the venue for the whole request timeout. */
+    boolean hasTimedOut(FixRequest request) {
+        return venue.nextRequestId() - request.id() >= TimeUnit.MICROSECONDS.convert(MIN_TIMEOUT_AGE);
     }
 
     FixRequest storeQuoteBatch(String clOrdId, QuoteBatch quotes) {
         FixRequest batch = new FixRequest(
-                allocateRequestId(), Kind.QUOTE_BATCH, clOrdId, getLogon().getSite(), 0, 0, null, quotes);
+                        allocateRequestId(),
+                        Kind.QUOTE_BATCH,
+                        clOrdId,
+                        getLogon().getSite(),
+                        0,
+                        0,
+                        null)
+                .withQuotes(quotes);
         orders.addRequest(batch);
         return batch;
     }
@@ -110,8 +136,13 @@ final class VenueRequests {
         return unacknowledgedIds.isEmpty();
     }
 
-    /** Returns a task that continues the requests that an earlier connection left without an answer. */
-    PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> staleAmendHandler) {
+    /**
+     * Returns a task that continues the requests that an earlier connection left without an answer. It places no trader's
+     * replacement: a mass cancel or cancel-on-disconnect may have run while the venue held neither version of the order.
+     *
+     * @param unrepeatableHandler receives each amend or replacement that may have run, and must not be sent again
+     */
+    PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
         long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
         Set<Long> orderIdsWithCancel = new HashSet<>();
         PagedTask requestScan = orders.scanOpenRequests(request -> {
@@ -121,16 +152,17 @@ final class VenueRequests {
                 orderIdsWithCancel.add(request.orderId());
             }
             if (request.kind() == Kind.REPLACE) {
-                // Saving the order again makes it one of the store's pending replaces.
-                orders.findOrder(request.orderId()).ifPresent(stale ? this::abortReplacement : orders::saveOrder);
+                orders.findOrder(request.orderId()).ifPresent(this::abortReplacement);
             }
             if (request.kind() == Kind.QUOTE_BATCH) {
                 quoteBatchHandler.accept(request);
             } else if (stale && request.kind() == Kind.AMEND) {
-                staleAmendHandler.accept(request);
+                unrepeatableHandler.accept(request);
             } else if (stale && request.createsOrder()) {
                 withdrawOrder(request);
                 orderIdsWithCancel.add(request.orderId());
+            } else if (request.createsOrder() && request.id() != request.orderId()) {
+                unrepeatableHandler.accept(request);
             } else {
                 resentRequestIds.add(request.id());
                 sendAfterCommit(request);
@@ -161,6 +193,19 @@ final class VenueRequests {
     void abortReplacement(FixOrder order) {
         if (order.state() == FixOrder.State.PENDING_REPLACE && !isDealer()) {
             orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL));
+        }
+    }
+
+    /** Turns the pending replaces of a trader on {@code instrument}, or on all if it is null, into cancels. */
+    void abortReplacements(@Nullable Instrument instrument) {
+        if (isDealer()) {
+            return;
+        }
+        for (FixOrder order : orders.listPendingReplaces()) {
+            if (order.terms().isInScope(instrument)) {
+                orders.findPlacedReplace(order).ifPresent(_ -> cancelOrder(order));
+                abortReplacement(order);
+            }
         }
     }
 
@@ -201,17 +246,18 @@ final class VenueRequests {
         return settledAmendIds.contains(requestId);
     }
 
-    /** Returns a task that cancels the orders whose last report was lost with its site, and settles their pending amends. */
-    PagedTask cancelLostOrders(Predicate<FixOrder> isLost) {
+    /** Returns a task that cancels the orders whose terms were lost with their site, and settles the pending amends that were. */
+    PagedTask cancelLostOrders(Predicate<EventId> isLost) {
         return orders.scanOpenOrders(order -> {
-                    if (isLost.test(order)) {
+                    if (order.termsEventId() != null && isLost.test(order.termsEventId())) {
                         cancelOrder(order);
                     }
                 })
                 .andThen(orders.scanOpenRequests(request -> {
                     if (request.kind() == Kind.AMEND
-                            && orders.findOrder(request.orderId())
-                                    .filter(FixOrder::canFill)
+                            && Optional.ofNullable(request.pendingEventId())
+                                    .or(() ->
+                                            orders.findOrder(request.orderId()).map(FixOrder::termsEventId))
                                     .filter(isLost)
                                     .isPresent()) {
                         withdrawAmend(request);

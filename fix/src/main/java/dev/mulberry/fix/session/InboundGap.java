@@ -1,6 +1,7 @@
 package dev.mulberry.fix.session;
 
 import dev.mulberry.fix.loop.MemoryBudget;
+import java.time.Instant;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,7 +16,9 @@ final class InboundGap {
 
     private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-    private final NavigableMap<Integer, String> textsBySequence = new TreeMap<>();
+    record QueuedMessage(String text, Instant arrivalTime) {}
+
+    private final NavigableMap<Integer, QueuedMessage> messagesBySequence = new TreeMap<>();
     private final MemoryBudget.Share memory;
     private int lastRequestedSequence;
     private int stalledSequence;
@@ -26,11 +29,11 @@ final class InboundGap {
     }
 
     int getMessageCount() {
-        return textsBySequence.size();
+        return messagesBySequence.size();
     }
 
-    void addMessage(int sequence, String text) {
-        if (textsBySequence.putIfAbsent(sequence, text) == null) {
+    void addMessage(int sequence, String text, Instant arrivalTime) {
+        if (messagesBySequence.putIfAbsent(sequence, new QueuedMessage(text, arrivalTime)) == null) {
             memory.chargeBytes(ENTRY_OVERHEAD_BYTES + text.length());
         }
     }
@@ -46,10 +49,10 @@ final class InboundGap {
 
     /** Removes and returns the message with {@code expectedSequence}. Discards those that a SequenceReset has skipped. */
     @Nullable
-    String takeMessage(int expectedSequence) {
-        while (!textsBySequence.isEmpty() && textsBySequence.firstKey() <= expectedSequence) {
-            Map.Entry<Integer, String> first = textsBySequence.pollFirstEntry();
-            memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().length());
+    QueuedMessage takeMessage(int expectedSequence) {
+        while (!messagesBySequence.isEmpty() && messagesBySequence.firstKey() <= expectedSequence) {
+            Map.Entry<Integer, QueuedMessage> first = messagesBySequence.pollFirstEntry();
+            memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().text().length());
             if (first.getKey() == expectedSequence) {
                 return first.getValue();
             }
@@ -59,7 +62,8 @@ final class InboundGap {
 
     /** Counts one second, and returns for how many the gap has stayed at {@code expectedSequence}. */
     int countStalledSecond(int expectedSequence) {
-        stalledSeconds = textsBySequence.isEmpty() ? 0 : expectedSequence == stalledSequence ? stalledSeconds + 1 : 1;
+        stalledSeconds =
+                messagesBySequence.isEmpty() ? 0 : expectedSequence == stalledSequence ? stalledSeconds + 1 : 1;
         stalledSequence = expectedSequence;
         return stalledSeconds;
     }

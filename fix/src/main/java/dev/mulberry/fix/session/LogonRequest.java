@@ -3,6 +3,7 @@ package dev.mulberry.fix.session;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Timestamps;
 import dev.mulberry.fix.message.Violation;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
@@ -12,7 +13,11 @@ import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.NewPassword;
+import quickfix.field.OrigSendingTime;
 import quickfix.field.Password;
+import quickfix.field.PossDupFlag;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
 import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 import quickfix.field.SenderSubID;
@@ -100,11 +105,20 @@ public final class LogonRequest {
         return sequenceError;
     }
 
-    /** Formats a Logout outside the session, so that a refusal uses up no sequence number. */
+    /**
+     * Formats a refusal outside the session, so that it uses up no sequence number. Some engines count every Logout as the next
+     * message, and would skip a report for each. So a Logon that continues a session gets a Reject that is marked as a duplicate,
+     * which an engine logs and discards.
+     */
     public String formatRefusal(String reason, Instant now) {
-        return OutboundMessage.ofType(MsgType.LOGOUT)
-                .set(Text.FIELD, reason)
-                .formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
+        OutboundMessage refusal = getSequence() <= 1 || resetsSequences()
+                ? OutboundMessage.ofType(MsgType.LOGOUT)
+                : OutboundMessage.ofType(MsgType.REJECT)
+                        .set(PossDupFlag.FIELD, "Y")
+                        .set(OrigSendingTime.FIELD, Timestamps.formatTimestamp(now.toEpochMilli()))
+                        .set(RefSeqNum.FIELD, getSequence())
+                        .set(RefMsgType.FIELD, MsgType.LOGON);
+        return refusal.set(Text.FIELD, reason).formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
     }
 
     int getSequence() {

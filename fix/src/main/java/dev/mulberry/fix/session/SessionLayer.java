@@ -53,6 +53,9 @@ public final class SessionLayer {
     /** Some engines discard a ResendRequest that arrives during a gap of their own. */
     private static final int RESEND_REQUEST_REPEAT_SECONDS = 5;
 
+    /** A gap blocks the client's cancels, while its connection keeps cancel-on-disconnect from running. */
+    private static final int GAP_TIMEOUT_SECONDS = 60;
+
     private static final int LOGOUT_GAP_TIMEOUT_SECONDS = 10;
     private static final int MAX_LOGGED_EVENTS_PER_SECOND = 10;
 
@@ -154,8 +157,9 @@ public final class SessionLayer {
         }
         loggedEventCount = 0;
         int stalledSeconds = gap.countStalledSecond(messages.getNextInboundSequence());
-        if (logoutSequence != 0 && stalledSeconds >= LOGOUT_GAP_TIMEOUT_SECONDS) {
-            logOut(describeOpenGap(LOGOUT_GAP_TIMEOUT_SECONDS + " s"));
+        int gapTimeoutSeconds = logoutSequence != 0 ? LOGOUT_GAP_TIMEOUT_SECONDS : GAP_TIMEOUT_SECONDS;
+        if (stalledSeconds >= gapTimeoutSeconds) {
+            logOut(describeOpenGap(gapTimeoutSeconds + " s"));
             return;
         }
         if (stalledSeconds > 0 && stalledSeconds % RESEND_REQUEST_REPEAT_SECONDS == 0) {
@@ -176,12 +180,14 @@ public final class SessionLayer {
         }
     }
 
-    /** Ends the session at once. */
+    /** Ends the session at once. No Logout overtakes a resend, because an engine that counts it would skip a message. */
     public void logOut(String reason) {
         if (!logoutSent) {
             logoutSent = true;
             LOGGER.info("{}: logged out: {}", sessionId, reason);
-            writeMessage(recordMessage(beginSessionMessage(MsgType.LOGOUT).set(Text.FIELD, reason)));
+            if (outputSteps.getQueuedBytes() == 0) {
+                writeMessage(recordMessage(beginSessionMessage(MsgType.LOGOUT).set(Text.FIELD, reason)));
+            }
         }
         listener.disconnect();
     }
@@ -235,7 +241,7 @@ public final class SessionLayer {
             logOut(describeOpenGap(InboundGap.MAX_MESSAGE_COUNT + " messages"));
             return;
         }
-        gap.addMessage(sequence, text);
+        gap.addMessage(sequence, text, clock.instant());
         if (gap.beginResendRequest(messages.getNextInboundSequence(), sequence)) {
             requestResend();
         }
@@ -246,18 +252,18 @@ public final class SessionLayer {
             return false;
         }
         int expectedSequence = messages.getNextInboundSequence();
-        String text = gap.takeMessage(expectedSequence);
-        if (text == null) {
+        InboundGap.QueuedMessage queued = gap.takeMessage(expectedSequence);
+        if (queued == null) {
             if (logoutSequence != 0 && logoutSequence < expectedSequence) {
                 logoutSequence = 0;
                 listener.onLogoutRequested();
             }
             return false;
         }
-        if (text.equals(InboundGap.PROCESSED)) {
+        if (queued.text().equals(InboundGap.PROCESSED)) {
             messages.setNextInboundSequence(expectedSequence + 1);
         } else {
-            processMessage(Objects.requireNonNull(InboundMessage.parseMessage(text)));
+            processMessage(Objects.requireNonNull(InboundMessage.parseMessage(queued.text(), queued.arrivalTime())));
         }
         return true;
     }
@@ -279,7 +285,10 @@ public final class SessionLayer {
             case MsgType.LOGOUT -> logoutSequence = message.getSequence();
             case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT ->
                 logEvent("the client rejected message " + message.getUnsignedInt(RefSeqNum.FIELD));
-            default -> listener.onApplicationMessage(message);
+            default -> {
+                message.recordProcessingTime(clock.instant());
+                listener.onApplicationMessage(message);
+            }
         }
     }
 

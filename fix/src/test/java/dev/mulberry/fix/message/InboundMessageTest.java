@@ -3,6 +3,7 @@ package dev.mulberry.fix.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,6 @@ class InboundMessageTest {
     }
 
     private static InboundMessage parseOrder(String fields) {
-        return InboundMessage.parseMessage(FixText.frameBody("35=D|" + fields + "|"));
+        return InboundMessage.parseMessage(FixText.frameBody("35=D|" + fields + "|"), Instant.EPOCH);
     }
 }

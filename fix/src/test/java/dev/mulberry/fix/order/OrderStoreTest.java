@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -130,7 +131,6 @@ class OrderStoreTest {
         }
     }
 
-    /** Ids are times, so these are all older than the retention. */
     @Test
     @Timeout(60)
     void deletesMoreExpiredRowsThanOneBatchHoldsAndKeepsThoseOfOpenOrders() throws Exception {
@@ -145,7 +145,7 @@ class OrderStoreTest {
                                 : createOrderInDoubt().withState(FixOrder.State.CANCELLED));
             }
 
-            orders.deleteExpiredRows();
+            orders.deleteExpiredRows(Instant.now().plus(Duration.ofDays(8)));
             StoreFixtures.commitAndWait(store);
 
             List<Long> remainingIds;

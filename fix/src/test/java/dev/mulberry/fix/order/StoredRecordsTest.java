@@ -30,7 +30,13 @@ class StoredRecordsTest {
                 text,
                 "1",
                 List.of(new QuoteBatch.Entry(
-                        "set", text, "BOND", List.of(8L), List.of(9L), new QuoteBatch.Rejection(Reason.HALTED, text))));
+                        "set",
+                        text,
+                        "BOND",
+                        List.of(8L),
+                        List.of(9L),
+                        new QuoteBatch.Rejection(Reason.HALTED, text),
+                        true)));
 
         for (JsonObject.Source stored : List.of(
                 new FixOrder(
@@ -44,9 +50,20 @@ class StoredRecordsTest {
                         13,
                         eventId,
                         booking,
-                        new FixOrder.QuoteSide(text, 14, true)),
+                        new FixOrder.QuoteSide(text, 14, 27, true)),
                 FixOrder.createPending(15, text, terms, null).withFill(Prices.parse("100"), 10),
-                new FixRequest(16, FixRequest.Kind.AMEND, text, 1, 17, 18, terms, quotes),
+                new FixRequest(
+                        16,
+                        FixRequest.Kind.AMEND,
+                        text,
+                        1,
+                        17,
+                        18,
+                        terms,
+                        quotes,
+                        new FixRequest.Refusal(25, Reason.HALTED, text),
+                        eventId,
+                        26),
                 new FixRequest(19, FixRequest.Kind.MASS_CANCEL, text, 0, 0, 0, null),
                 new Fill(eventId, 20, 21, text, text, Side.BUY, 22, 23, 24, 0, booking))) {
             assertThat((Object) Database.parseJson(JsonObject.formatObject(stored), stored.getClass()))

@@ -18,7 +18,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +36,8 @@ final class SessionFixture implements SessionLayer.Listener {
     private final MessageStore messages;
     private EmbeddedChannel channel;
     private SessionLayer layer;
+    private InboundMessage lastDeliveredMessage;
+    private Instant time = NOW;
     private boolean connected;
     private boolean outputBlocked;
 
@@ -56,7 +57,7 @@ final class SessionFixture implements SessionLayer.Listener {
     }
 
     LogonRequest parseLogon(String body) {
-        return new LogonRequest(InboundMessage.parseMessage(FixText.frameBody(body)), Duration.ZERO);
+        return new LogonRequest(InboundMessage.parseMessage(FixText.frameBody(body), time), Duration.ZERO);
     }
 
     /** Starts a new connection. */
@@ -72,7 +73,7 @@ final class SessionFixture implements SessionLayer.Listener {
         MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> disconnect());
         StepQueue outputSteps = new StepQueue(
                 channel.eventLoop(), new GroupCommit(store, channel.eventLoop()), memory, _ -> outputBlocked);
-        layer = new SessionLayer(sessionId, messages, outputSteps, memory, InstantSource.fixed(NOW), this);
+        layer = new SessionLayer(sessionId, messages, outputSteps, memory, () -> time, this);
         connected = true;
         layer.acceptLogon(logon);
     }
@@ -84,7 +85,7 @@ final class SessionFixture implements SessionLayer.Listener {
     void receiveBytes(String wireText) {
         channel.writeInbound(Unpooled.copiedBuffer(wireText, ISO_8859_1));
         for (String text = channel.readInbound(); text != null; text = channel.readInbound()) {
-            InboundMessage message = InboundMessage.parseMessage(text);
+            InboundMessage message = InboundMessage.parseMessage(text, time);
             if (message != null && connected) {
                 PagedTasks.runAllPages(layer.receiveMessage(message));
             }
@@ -110,6 +111,10 @@ final class SessionFixture implements SessionLayer.Listener {
 
     void runSeconds(int secondCount) {
         runSeconds(secondCount, /* inputWaiting= */ false);
+    }
+
+    void advanceClock(Duration duration) {
+        time = time.plus(duration);
     }
 
     void setOutputBlocked(boolean blocked) {
@@ -144,6 +149,10 @@ final class SessionFixture implements SessionLayer.Listener {
         assertThat(deliveredIds).containsExactly(clOrdIds);
     }
 
+    InboundMessage getLastDeliveredMessage() {
+        return lastDeliveredMessage;
+    }
+
     MessageStore getMessages() {
         return messages;
     }
@@ -156,6 +165,7 @@ final class SessionFixture implements SessionLayer.Listener {
     @Override
     public void onApplicationMessage(InboundMessage message) {
         deliveredIds.add(message.getText(11));
+        lastDeliveredMessage = message;
     }
 
     @Override

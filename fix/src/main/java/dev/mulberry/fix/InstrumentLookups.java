@@ -1,0 +1,87 @@
+package dev.mulberry.fix;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Reason;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quickfix.field.MsgType;
+
+/** Asks the venue for what one connection must know of a message's instruments before it translates the message. */
+final class InstrumentLookups {
+    /** Bounds how long a lookup that the message can do without delays it, and the cancels behind it. */
+    private static final int OPTIONAL_LOOKUP_TIMEOUT_MILLIS = 500;
+
+    private final GatewayContext context;
+    private final CompletableFuture<Session> venueSession;
+    private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
+
+    InstrumentLookups(GatewayContext context, CompletableFuture<Session> venueSession) {
+        this.context = context;
+        this.venueSession = venueSession;
+    }
+
+    /**
+     * Returns a future that fails if the venue did not say whether a symbol exists. A cancel does not depend on a lookup, whose
+     * answer could arrive behind a replay.
+     */
+    CompletableFuture<?> lookUpInstruments(InboundMessage message) {
+        String type = message.getType();
+        if (type.equals(MsgType.ORDER_CANCEL_REQUEST)) {
+            return venueSession;
+        }
+        Set<String> symbols = new HashSet<>();
+        message.collectSymbols(symbols);
+        return venueSession.thenCompose(venue -> {
+            CompletableFuture<Void> instruments = lookUpAll(symbols, symbol -> lookUpInstrument(venue, symbol));
+            if (type.equals(MsgType.QUOTE_CANCEL)) {
+                return makeOptional(instruments);
+            }
+            return takesSeveralRequests(type, venue)
+                    ? instruments.thenCompose(
+                            _ -> makeOptional(lookUpAll(symbols, symbol -> lookUpDetails(venue, symbol))))
+                    : instruments;
+        });
+    }
+
+    private CompletableFuture<?> lookUpDetails(Session venue, String symbol) {
+        CompletableFuture<?> lookup = pendingDetailsBySymbol.computeIfAbsent(
+                symbol,
+                _ -> venue.findInstrument(symbol)
+                        .thenCompose(venue::getInstrumentDetails)
+                        .thenAccept(context.instrumentChecks()::recordDetails));
+        return lookup.whenComplete((_, _) -> pendingDetailsBySymbol.remove(symbol, lookup));
+    }
+
+    private static boolean takesSeveralRequests(String type, Session venue) {
+        return venue.getLogon().role() == AccountRole.DEALER
+                ? type.equals(MsgType.QUOTE) || type.equals(MsgType.MASS_QUOTE)
+                : type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST);
+    }
+
+    private static CompletableFuture<Void> lookUpAll(
+            Set<String> symbols, Function<String, CompletableFuture<?>> lookup) {
+        return CompletableFuture.allOf(symbols.stream().map(lookup).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static CompletableFuture<Void> makeOptional(CompletableFuture<Void> lookup) {
+        return CompletableFuture.allOf(lookup.handle((_, _) -> true)
+                .completeOnTimeout(false, OPTIONAL_LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private static CompletableFuture<Boolean> lookUpInstrument(Session venue, String symbol) {
+        return venue.findInstrument(symbol)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(
+                        failure -> RequestRefusal.fromFailure(failure).getReason() == Reason.UNKNOWN_INSTRUMENT
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure));
+    }
+}

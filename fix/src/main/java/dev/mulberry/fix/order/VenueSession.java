@@ -1,0 +1,45 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Instrument;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The part of a {@link Session} that order entry uses. A test implements it to control the time and the order of answers. */
+public interface VenueSession {
+    LogonDetails getLogon();
+
+    /** Ids are times in microseconds, so they also give a request's age. */
+    long nextRequestId();
+
+    void send(Request request);
+
+    CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId);
+
+    static VenueSession of(Session session) {
+        return new VenueSession() {
+            @Override
+            public LogonDetails getLogon() {
+                return session.getLogon();
+            }
+
+            @Override
+            public long nextRequestId() {
+                return session.nextRequestId();
+            }
+
+            @Override
+            public void send(Request request) {
+                session.send(request);
+            }
+
+            @Override
+            public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+                return session.getRequestStatus(instrument, requestId);
+            }
+        };
+    }
+}

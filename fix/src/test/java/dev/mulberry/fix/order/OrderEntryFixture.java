@@ -1,0 +1,218 @@
+package dev.mulberry.fix.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.InstrumentDirectories;
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTasks;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.message.FixText;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.store.Store;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One session's order entry on a real store. The test plays the client and the venue, and controls the time. */
+final class OrderEntryFixture implements VenueSession, AutoCloseable {
+    private static final List<Instrument> INSTRUMENTS =
+            List.of(new Instrument(0, "BOND", 0), new Instrument(1, "91282CJK8", 0));
+    private static final String HEADER = "34=1|49=sender|52=20300102-03:04:05|56=target|";
+
+    private final Queue<String> sentMessages = new ArrayDeque<>();
+    private final Queue<Request> sentRequests = new ArrayDeque<>();
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final Path directory;
+    private final AccountRole role;
+    private Store store;
+    private GroupCommit commit;
+    private OrderEntry orderEntry;
+    private long clockMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    private long lastPosition;
+
+    OrderEntryFixture(Path directory, AccountRole role) throws IOException {
+        this.directory = directory;
+        this.role = role;
+        logOn();
+    }
+
+    /** Restarts the gateway on its directory, and logs on again. */
+    void restartGateway() throws IOException {
+        store.close();
+        logOn();
+    }
+
+    Store getStore() {
+        return store;
+    }
+
+    void advanceClock(Duration duration) {
+        clockMicros += TimeUnit.MICROSECONDS.convert(duration);
+    }
+
+    void receiveRequest(String type, String fields) {
+        runStep(() -> orderEntry.onOrderMessage(
+                parseMessage(type, fields + (type.equals("H") ? "" : "|60=20300102-03:04:05"))));
+    }
+
+    void receiveQuote(String type, String fields) {
+        runStep(() -> orderEntry.onQuoteMessage(parseMessage(type, fields)));
+    }
+
+    /** Returns the next request that the gateway has sent to the venue. */
+    <T extends Request> T takeRequest(Class<T> type) {
+        assertThat(sentRequests.peek()).isInstanceOf(type);
+        return type.cast(sentRequests.remove());
+    }
+
+    void expectNoRequest() {
+        assertThat(sentRequests).isEmpty();
+    }
+
+    /** Asserts that exactly these messages were sent since the last call, each with at least the given fields. */
+    void expectMessages(String... fieldsOfEachMessage) {
+        assertThat(sentMessages).hasSize(fieldsOfEachMessage.length);
+        for (String fields : fieldsOfEachMessage) {
+            FixText.assertHasFields(sentMessages.remove(), fields);
+        }
+    }
+
+    void deliverReport(Request request, ReportType type) {
+        Report report = createReport(
+                request, type, request instanceof Amend amend && amend.quantity() != 0 ? amend.quantity() : 100);
+        runStep(() -> orderEntry.getReports().onReport(report));
+    }
+
+    void deliverFill(Request request, long quantity) {
+        Report report = createReport(request, ReportType.FILL, quantity);
+        runStep(() -> orderEntry.getReports().onFill(report, request.instrument()));
+    }
+
+    void rejectRequest(Request request, Reason reason) {
+        runStep(() -> orderEntry.getReports().onRejected(request.requestId(), reason, ""));
+    }
+
+    void acceptMassCancel(Request request) {
+        runStep(() -> PagedTasks.runAllPages(orderEntry.getReports().onMassCancelAccepted(request.requestId())));
+    }
+
+    EventId getLastEventId() {
+        return new EventId(0, 0, lastPosition);
+    }
+
+    /** Gives later reports the positions of the site's replacement. */
+    void replaceSite() {
+        lastPosition = LogPosition.pack(LogPosition.getIncarnation(lastPosition) + 1, 0);
+    }
+
+    void loseHistoryAfter(EventId lastSurvivor) {
+        runStep(() -> PagedTasks.runAllPages(orderEntry.getReports().onHistoryLost(lastSurvivor)));
+    }
+
+    @Override
+    public LogonDetails getLogon() {
+        return new LogonDetails(1, role, 0, 3, 1);
+    }
+
+    @Override
+    public long nextRequestId() {
+        return ++clockMicros;
+    }
+
+    @Override
+    public void send(Request request) {
+        sentRequests.add(request);
+    }
+
+    @Override
+    public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void logOn() throws IOException {
+        store = new Store(directory);
+        commit = new GroupCommit(store, channel.eventLoop());
+        MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> {});
+        orderEntry = new OrderEntry(
+                this,
+                InstrumentDirectories.of(INSTRUMENTS),
+                new InstrumentChecks(),
+                new OrderStore(store, "session"),
+                commit,
+                memory,
+                message -> sentMessages.add(
+                        FixText.validateMessage(message.formatMessage(HEADER.replace('|', '\u0001')))));
+        StepQueue reportSteps = new StepQueue(channel.eventLoop(), commit, memory, _ -> false);
+        runStep(() -> PagedTasks.runAllPages(orderEntry.resumeRequests(reportSteps)));
+    }
+
+    /** Returns once {@code step}, and the steps that it queued, have released their output. */
+    private void runStep(Runnable step) {
+        commit.runStep(step);
+        channel.runPendingTasks();
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        commit.runStep(() -> commit.deferOutput(() -> durable.complete(true)));
+        channel.runPendingTasks();
+        CompletableFuture.anyOf(durable, commit.getTermination()).join();
+    }
+
+    private Report createReport(Request request, ReportType type, long quantity) {
+        long targetRequestId = switch (request) {
+            case Amend amend -> amend.targetRequestId();
+            case Cancel cancel -> cancel.targetRequestId();
+            default -> 0;
+        };
+        return new Report(
+                new EventId(0, 0, ++lastPosition),
+                TimeUnit.MICROSECONDS.toNanos(clockMicros),
+                type,
+                Reason.NONE,
+                /* terminal= */ false,
+                /* queued= */ false,
+                /* maker= */ role == AccountRole.DEALER,
+                /* accountId= */ 1,
+                request.instrument().id(),
+                request.requestId(),
+                targetRequestId,
+                Side.BUY,
+                request instanceof Amend amend ? amend.price() : Prices.parse("99"),
+                quantity,
+                /* filledQuantity= */ -1,
+                /* remainingQuantity= */ -1,
+                /* counterpartyAccountId= */ 2,
+                /* counterpartyRequestId= */ 1);
+    }
+
+    private static InboundMessage parseMessage(String type, String fields) {
+        InboundMessage message = InboundMessage.parseMessage(
+                FixText.frameBody("35=" + type + "|" + HEADER + fields + "|"), Instant.EPOCH);
+        assertThat(message.getViolation()).isNull();
+        return message;
+    }
+}

@@ -1,0 +1,198 @@
+package dev.mulberry.fix.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a quote's answer says must be what is live at the venue, in every order of the venue's answers. */
+class QuoteOutcomeTest {
+    private static final String ISIN = "48=US91282CJK80|22=4";
+
+    private OrderEntryFixture session;
+
+    @BeforeEach
+    void logOn(@TempDir Path directory) throws IOException {
+        session = new OrderEntryFixture(directory, AccountRole.DEALER);
+    }
+
+    @AfterEach
+    void closeStore() {
+        session.close();
+    }
+
+    @Test
+    void aQuoteIsRejectedOnlyOnceItsOtherSideCannotTrade() {
+        Post bid = postBidAndRejectOffer();
+        session.expectMessages();
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCELLED);
+
+        session.expectMessages("150=4|54=1|14=0", "35=AI|117=quote|297=5|58=QUANTITY_LIMIT");
+    }
+
+    @Test
+    void aQuoteThatTradedBeforeItWasWithdrawnIsNotCalledRejected() throws IOException {
+        Post bid = postBidAndRejectOffer();
+        takeCancel(bid);
+        session.deliverFill(bid, 40);
+        session.restartGateway();
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCELLED);
+
+        session.expectMessages(
+                "150=F|11=quote",
+                "150=4|54=1|14=40",
+                "150=4|54=2|14=0|58=QUANTITY_LIMIT",
+                "35=AI|297=0|58=QUANTITY_LIMIT");
+    }
+
+    @Test
+    void aRejectedRepriceLeavesTheNextQuoteLive() {
+        sendAcceptedQuote("55=BOND");
+        session.receiveQuote("S", "117=second|55=BOND|132=98");
+        session.receiveQuote("S", "117=third|55=BOND|132=97");
+
+        session.rejectRequest(session.takeRequest(Amend.class), Reason.RATE_LIMIT);
+        session.deliverReport(session.takeRequest(Amend.class), ReportType.AMENDED);
+
+        session.expectNoRequest();
+        session.expectMessages("117=second|297=5", "117=third|297=0");
+    }
+
+    @Test
+    void aRepriceWithAnUnknownOutcomeIsNotCalledAccepted() {
+        Post bid = sendAcceptedQuote("55=BOND");
+        session.receiveQuote("S", "117=second|55=BOND|132=98");
+
+        session.rejectRequest(session.takeRequest(Amend.class), Reason.OUTCOME_UNKNOWN);
+        session.deliverReport(takeCancel(bid), ReportType.CANCELLED);
+
+        session.expectMessages("150=4", "117=second|297=5");
+    }
+
+    @Test
+    void aFillHasTheQuoteIdOfARepriceOnlyOnceThatIsApplied() {
+        Post bid = sendAcceptedQuote("55=BOND|1=BOOK");
+        session.receiveQuote("S", "117=second|55=BOND|132=98");
+
+        session.deliverFill(bid, 10);
+        session.deliverReport(session.takeRequest(Amend.class), ReportType.AMENDED);
+        session.deliverFill(bid, 10);
+
+        session.expectMessages("150=F|11=first", "117=second|297=0", "150=F|11=second|1=BOOK");
+    }
+
+    @Test
+    void aFillInFlightNeitherReducesARefreshedQuoteNorGetsItsQuoteId() {
+        Post bid = sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote("S", "117=second|55=BOND|132=99|134=100");
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        Post refreshedBid = session.takeRequest(Post.class);
+        session.deliverReport(refreshedBid, ReportType.POSTED);
+        session.deliverFill(bid, 40);
+
+        assertThat(refreshedBid.quantity()).isEqualTo(100);
+        session.expectMessages("117=second|297=0", "150=F|11=first");
+    }
+
+    @Test
+    void aRepriceCannotChangeTheAccount() {
+        Post bid = sendAcceptedQuote("55=BOND|1=BOOK-A");
+
+        session.receiveQuote("S", "117=second|55=BOND|1=BOOK-B|132=98");
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        session.expectMessages("117=second|297=5");
+    }
+
+    @Test
+    void aQuoteCancelFindsAQuoteByTheIsinOfItsSymbol() {
+        Post bid = sendAcceptedQuote("55=91282CJK8|" + ISIN);
+
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=[N/A]|" + ISIN);
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        session.expectMessages("117=cancel|297=1");
+    }
+
+    @Test
+    void aQuoteCancelIsRejectedForAnUnknownInstrumentButNotForAnUnquotedOne() {
+        session.receiveQuote("Z", "117=unknown|298=1|295=1|55=MISSING");
+        session.receiveQuote("Z", "117=unquoted|298=1|295=1|55=BOND");
+
+        session.expectMessages("117=unknown|297=5", "117=unquoted|297=1");
+    }
+
+    @Test
+    void aSecondQuoteCancelIsNotAnsweredWhileTheQuoteIsLive() {
+        Post bid = sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=BOND");
+        session.receiveQuote("Z", "117=repeat|298=1|295=1|55=BOND");
+        session.expectMessages();
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        session.expectMessages("117=cancel|297=1", "117=repeat|297=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"55=BOND|48=OTHER", "55=OTHER|48=BOND", "55=BOND|65=WI"})
+    void aQuoteWhoseInstrumentIsRefusedWithdrawsThePreviousOne(String instrumentFields) {
+        Post bid = sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote("S", "117=second|" + instrumentFields + "|132=98|134=100");
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        session.expectMessages("117=second|297=5");
+    }
+
+    @Test
+    void aMassQuoteWithTooManyEntriesWithdrawsThePreviousQuotes() {
+        Post bid = sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote(
+                "i",
+                "117=large|296=1|302=set|304=101|295=101" + "|299=other|55=91282CJK8|132=98|134=100".repeat(100)
+                        + "|299=last|55=BOND|132=98|134=100");
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        session.expectNoRequest();
+        session.expectMessages("35=b|117=large|297=5");
+    }
+
+    private Post sendAcceptedQuote(String fields) {
+        session.receiveQuote("S", "117=first|" + fields + "|132=99|134=100");
+        Post bid = session.takeRequest(Post.class);
+        session.deliverReport(bid, ReportType.POSTED);
+        session.expectMessages("117=first|297=0");
+        return bid;
+    }
+
+    private Post postBidAndRejectOffer() {
+        session.receiveQuote("S", "117=quote|55=BOND|132=99|134=100|133=100|135=5000");
+        Post bid = session.takeRequest(Post.class);
+        session.rejectRequest(session.takeRequest(Post.class), Reason.QUANTITY_LIMIT);
+        session.deliverReport(bid, ReportType.POSTED);
+        return bid;
+    }
+
+    private Cancel takeCancel(Post target) {
+        Cancel cancel = session.takeRequest(Cancel.class);
+        assertThat(cancel.targetRequestId()).isEqualTo(target.requestId());
+        return cancel;
+    }
+}

@@ -1,0 +1,113 @@
+package dev.mulberry.fix.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test starts with a resting order of 100 at 99, and a replace to 101 whose cancel is unanswered. */
+class TraderReplaceTest {
+    private Order order;
+    private Cancel cancel;
+    private OrderEntryFixture session;
+
+    @BeforeEach
+    void logOn(@TempDir Path directory) throws IOException {
+        session = new OrderEntryFixture(directory, AccountRole.TRADER);
+        session.receiveRequest("D", "11=order|55=BOND|54=1|40=2|44=99|38=100");
+        order = session.takeRequest(Order.class);
+        session.deliverReport(order, ReportType.RESTING);
+        session.expectMessages("150=0");
+        session.receiveRequest("G", "11=replace|41=order|55=BOND|54=1|40=2|44=101|38=100");
+        cancel = session.takeRequest(Cancel.class);
+    }
+
+    @AfterEach
+    void closeStore() {
+        session.close();
+    }
+
+    /** A mass cancel or cancel-on-disconnect may have run meanwhile, and found nothing to end. */
+    @Test
+    void aReplaceOfAnEarlierConnectionIsNotPlaced() throws IOException {
+        session.restartGateway();
+
+        session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCELLED);
+
+        expectReplaceAborted();
+    }
+
+    @Test
+    void aReplacementThatAnEarlierConnectionDidNotDeliverIsNotResent() throws IOException {
+        Order replacement = placeReplacement();
+
+        session.restartGateway();
+
+        Cancel withdrawal = session.takeRequest(Cancel.class);
+        assertThat(withdrawal.targetRequestId()).isEqualTo(replacement.requestId());
+        session.deliverReport(withdrawal, ReportType.CANCELLED);
+        expectReplaceAborted();
+    }
+
+    @Test
+    void aReplaceWhoseCancelTookOver30SecondsIsNotPlaced() {
+        session.advanceClock(Duration.ofSeconds(31));
+
+        session.deliverReport(cancel, ReportType.CANCELLED);
+
+        expectReplaceAborted();
+    }
+
+    @Test
+    void aReplaceIsAcknowledgedOnceTheVenueHasAcceptedIt() {
+        session.deliverFill(order, 10);
+        Order replacement = placeReplacement();
+        session.expectMessages("150=F|11=order|39=E");
+
+        session.deliverFill(replacement, 20);
+        session.deliverReport(replacement, ReportType.RESTING);
+
+        session.expectMessages("150=5|11=replace|41=order|44=101|38=100|151=90|39=1", "150=F|11=replace|151=70");
+    }
+
+    @Test
+    void aReplacementThatTheVenueRejectsIsNotAcknowledged() {
+        session.rejectRequest(placeReplacement(), Reason.QUANTITY_LIMIT);
+
+        session.expectMessages(
+                "150=4|11=order|44=99|58=QUANTITY_LIMIT", "35=9|11=replace|39=4|434=2|58=QUANTITY_LIMIT");
+    }
+
+    @Test
+    void aCancelBehindAnUnansweredReplacementEndsItAndBothAreAnswered() {
+        Order replacement = placeReplacement();
+        session.receiveRequest("F", "11=cancel|41=order|55=BOND|54=1");
+        Cancel secondCancel = session.takeRequest(Cancel.class);
+
+        session.deliverReport(replacement, ReportType.RESTING);
+        session.deliverReport(secondCancel, ReportType.CANCELLED);
+
+        assertThat(secondCancel.targetRequestId()).isEqualTo(replacement.requestId());
+        session.expectMessages("150=5|11=replace", "150=4|11=cancel|41=replace");
+    }
+
+    private Order placeReplacement() {
+        session.deliverReport(cancel, ReportType.CANCELLED);
+        return session.takeRequest(Order.class);
+    }
+
+    private void expectReplaceAborted() {
+        session.expectNoRequest();
+        session.expectMessages("150=4|11=order", "35=9|11=replace|39=4|434=2");
+    }
+}
