@@ -175,6 +175,7 @@ final class EntryProcessor {
         entryHeader.wrapAndApplyHeader(entry, offset, header);
         log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
         state.controls().beginEntry(header.version());
+        state.requests().beginEntry();
         budget.beginEntry();
         prefetcher.beginEntry(offset, length);
     }

@@ -10,7 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An evicted id never runs again, and bars no other sequence of ids. */
 class EvictedIdsTest {
@@ -56,6 +61,95 @@ class EvictedIdsTest {
 
         assertThat(site.findAnswers(NOW_MICROS)).hasSize(1);
         assertThat(site.findAnswers(Long.MAX_VALUE - 1)).hasSize(1);
+    }
+
+    static Stream<long[]> listFirstIds() {
+        return Stream.of(
+                new long[] {1_000_000_000_000_000L, NOW_MICROS - 1000},
+                new long[] {1, 20_000_000_000_000L, 21_000_000_000_000L},
+                LongStream.range(0, 12).map(index -> 1 + index * 1_000_000_000).toArray());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstIds")
+    void denseSequencesDoNotLockEachOtherOut(long[] firstIds) {
+        for (long step = 0; step < 100; step++) {
+            for (long firstId : firstIds) {
+                sendOrder(firstId + step);
+            }
+        }
+
+        assertThat(site.refusals).isEmpty();
+        assertNoRepeatRuns();
+    }
+
+    @Test
+    void sparseCountersDoNotLockEachOtherOut() {
+        for (long step = 0; step < 100; step++) {
+            for (long index = 0; index < 12; index++) {
+                sendOrder(1 + index * 1_000_000_000 + step * 10_000);
+            }
+        }
+
+        assertThat(site.refusals).isEmpty();
+    }
+
+    @ExpectedToFail("the ranges of evicted ids cover ids that were never used")
+    @Test
+    void newIdsOfSeventeenSequencesRun() {
+        assertSequencesRun(17, 100_000_000_000_000L);
+    }
+
+    @ExpectedToFail("the range of evicted clock ids covers ids that were never used")
+    @Test
+    void newIdsOfAClockThatIsThirtySecondsSlowerRun() {
+        assertSequencesRun(2, 30_000_000);
+    }
+
+    private void assertSequencesRun(int sequenceCount, long distance) {
+        for (long step = 0; step < 100; step++) {
+            for (long index = 1; index <= sequenceCount; index++) {
+                sendOrder(NOW_MICROS - index * distance + step);
+            }
+        }
+
+        assertThat(site.refusals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aCounterIdEvictedBesideAClockIdUnderRules3NeverRunsAgain(int previousRulesVersion) {
+        site.rulesVersion = 3;
+        sendOrder(1001);
+        sendOrder(1002);
+        LongStream.range(NOW_MICROS - 100, NOW_MICROS - 80).forEach(this::sendOrder);
+        site.rulesVersion = previousRulesVersion;
+        sendOrder(NOW_MICROS - 2);
+
+        site.rulesVersion = 5;
+        sendOrder(1001);
+        site.cancel(TestSite.TRADER, NOW_MICROS - 1, 1002);
+
+        assertThat(site.findAnswers(1001)).hasSize(1);
+        assertThat(site.findLastAnswer(NOW_MICROS - 1).getReason()).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aHugeIdOfRules3BarsOnlyTheClockIdsFromBeforeTheUpgrade() {
+        site.rulesVersion = 3;
+        sendOrder(NOW_MICROS - 1);
+        LongStream.range(Long.MAX_VALUE - 20, Long.MAX_VALUE).forEach(this::sendOrder);
+
+        site.rulesVersion = 5;
+        for (int second = 1; second <= 2; second++) {
+            site.nowNanos += 1_000_000_000;
+            site.offer(second, 2 * TestSite.PRICE, 1, 0);
+            site.restartFromSnapshot();
+            sendOrder(NOW_MICROS + second * 1_000_000L - 500);
+        }
+        assertThat(site.refusals).isEmpty();
+
+        assertNoRepeatRuns();
     }
 
     private void sendOrder(long requestId) {

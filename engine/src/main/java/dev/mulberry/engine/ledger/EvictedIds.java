@@ -2,6 +2,7 @@ package dev.mulberry.engine.ledger;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.KeyedRows;
@@ -21,6 +22,14 @@ final class EvictedIds {
     /** A counter advances by about the number of shards between two requests for one shard. */
     private static final long MAX_COUNTER_GAP = 4096;
 
+    /** Earlier rules take all ids above half the time for clock readings, and rank gaps by relative width alone. */
+    private static final int GAP_RANKING_RULES_VERSION = 5;
+
+    private static final long MAX_CLOCK_ID_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
+
+    /** Relative to their own size, the gaps between the first ids of a counter would be the widest of all. */
+    private static final long MIN_GAP_DIVISOR = 1L << 26;
+
     private static final int LOW = 0;
     private static final int HIGH = 1;
 
@@ -37,16 +46,18 @@ final class EvictedIds {
     private final int rangeColumn;
     private final KeyedRows rangeLists;
     private final ShardClock clock;
+    private final Controls controls;
 
     /** The ascending, inclusive bounds of the list being changed. */
     private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
 
     /** Uses the two columns of {@code accounts} from {@code rangeColumn}. */
-    EvictedIds(StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock) {
+    EvictedIds(StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock, Controls controls) {
         this.accounts = accounts;
         this.rangeColumn = rangeColumn;
         rangeLists = new KeyedRows(store, name + ".rangeLists", LAYOUT);
         this.clock = clock;
+        this.controls = controls;
     }
 
     boolean containsId(int accountId, long requestId) {
@@ -80,7 +91,8 @@ final class EvictedIds {
 
     /** Returns whether no process is expected to use the ids between {@code lowId} and {@code highId}, if there are any. */
     private boolean isOneSequence(long lowId, long highId) {
-        return highId - lowId <= MAX_COUNTER_GAP || (highId <= getNowMicros() && lowId > getNowMicros() / 2);
+        long minClockId = hasGapRankingRules() ? getNowMicros() - MAX_CLOCK_ID_AGE_MICROS : getNowMicros() / 2;
+        return highId - lowId <= MAX_COUNTER_GAP || (highId <= getNowMicros() && lowId > minClockId);
     }
 
     private void insertIntoList(int row, long requestId) {
@@ -107,7 +119,7 @@ final class EvictedIds {
         int narrowestStart = HIGH;
         double narrowestWidth = Double.MAX_VALUE;
         for (int start = HIGH; start + 1 < bounds.length; start += 2) {
-            double width = (double) (bounds[start + 1] - bounds[start]) / bounds[start + 1];
+            double width = computeGapRank(bounds[start], bounds[start + 1]);
             boolean containsNow = bounds[start] <= getNowMicros() && getNowMicros() < bounds[start + 1];
             if (width < narrowestWidth && !containsNow) {
                 narrowestStart = start;
@@ -115,6 +127,21 @@ final class EvictedIds {
             }
         }
         return narrowestStart;
+    }
+
+    /** Returns the relative width of a gap, or a negative rank for one that is narrow enough to lie within a counter. */
+    private double computeGapRank(long lowId, long highId) {
+        long width = highId - lowId;
+        if (!hasGapRankingRules()) {
+            return (double) width / highId;
+        }
+        return width < MAX_COUNTER_GAP
+                ? (double) (width - MAX_COUNTER_GAP)
+                : (double) width / Math.max(highId, MIN_GAP_DIVISOR);
+    }
+
+    private boolean hasGapRankingRules() {
+        return controls.getRulesVersion() >= GAP_RANKING_RULES_VERSION;
     }
 
     private int findFirstRangeReaching(long requestId, int rangeCount) {

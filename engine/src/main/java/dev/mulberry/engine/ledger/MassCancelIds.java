@@ -20,7 +20,8 @@ public final class MassCancelIds {
         capacity = Math.max(MIN_CAPACITY, state.settings().maxRetainedRequests() / RETAINED_REQUESTS_PER_ENTRY);
         entries = new RecentTable(state.store(), "massCancelIds.recent", capacity, ENTRIES_PER_BUCKET);
         Table accounts = state.store().createTable("massCancelIds.evicted.singleRanges", 2);
-        evictedIds = new EvictedIds(state.store(), "massCancelIds.evicted", accounts, 0, state.clock());
+        evictedIds =
+                new EvictedIds(state.store(), "massCancelIds.evicted", accounts, 0, state.clock(), state.controls());
     }
 
     public boolean containsId(int accountId, long requestId, int instrumentId) {

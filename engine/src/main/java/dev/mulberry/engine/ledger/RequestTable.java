@@ -36,6 +36,9 @@ public final class RequestTable {
 
     public static final int IDLE_EVICTION_RULES_VERSION = 4;
 
+    /** Rules version 4 ignores the lower half of a floor of at least {@link #MIN_CLOCK_ID}. */
+    private static final int WHOLE_FLOOR_RULES_VERSION = 5;
+
     /** An idle table keeps up to this many expired entries beyond its minimum. */
     private static final int IDLE_SURPLUS_COUNT = 4096;
 
@@ -84,6 +87,9 @@ public final class RequestTable {
     /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
     private long highestMassCancelId;
 
+    /** The time of the last event before {@link #WHOLE_FLOOR_RULES_VERSION}, and so after all that floors stand for. 0 until then. */
+    private long upgradeMicros;
+
     private final ShardClock clock;
     private final OriginLogs logs;
     private final Membership membership;
@@ -101,13 +107,27 @@ public final class RequestTable {
         accounts = store.createTable("requestTable.accounts", ACCOUNT_WIDTH);
         store.addScalar(
                 "requestTable.highestMassCancelId", () -> highestMassCancelId, value -> highestMassCancelId = value);
-        evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock);
+        store.addScalar("requestTable.upgradeMicros", () -> upgradeMicros, value -> upgradeMicros = value);
+        evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock, controls);
         store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
         this.controls = controls;
         this.clock = clock;
         this.logs = logs;
         this.membership = membership;
         this.settings = settings;
+    }
+
+    /** Call before the first command of each entry. */
+    public void beginEntry() {
+        if (upgradeMicros == 0 && controls.getRulesVersion() >= WHOLE_FLOOR_RULES_VERSION) {
+            upgradeMicros = Math.max(1, TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()));
+        }
+    }
+
+    /** Returns whether this site has, or may have, logged a request with this name. No further copy of it can then run. */
+    public boolean mayHaveRun(int accountId, long requestId, int instrumentId) {
+        Status status = getStatus(accountId, requestId, instrumentId, 0);
+        return status != Status.NEW && status != Status.CANCELLED;
     }
 
     public Status getStatus(int accountId, long requestId, int instrumentId, long argumentHash) {
@@ -186,7 +206,7 @@ public final class RequestTable {
 
     /** Returns whether a mass cancel with {@code requestId} may have been applied under rules version 3. */
     public boolean mayBeRules3MassCancel(int accountId, long requestId, int instrumentId) {
-        return isBelowFloor(accountId, requestId - 1) || findMassCancelId(accountId, instrumentId) == requestId;
+        return isInSequenceOfFloor(accountId, requestId - 1) || findMassCancelId(accountId, instrumentId) == requestId;
     }
 
     /**
@@ -232,8 +252,21 @@ public final class RequestTable {
                 || (requestId <= accounts.get(accountId, HIGHEST_ID) && evictedIds.containsId(accountId, requestId));
     }
 
-    /** After an upgrade, a floor that came from a clock stands only for the ids of that clock, so that it bars no other process. */
+    /** Any id up to the floor may have run, except a clock id from after the upgrade that lies far below a floor of larger ids. */
     private boolean isBelowFloor(int accountId, long requestId) {
+        return requestId <= accounts.get(accountId, HIGHEST_EVICTED_ID)
+                && (isInSequenceOfFloor(accountId, requestId)
+                        || (upgradeMicros > 0 && !isClockIdAfterUpgrade(requestId)));
+    }
+
+    private boolean isClockIdAfterUpgrade(long requestId) {
+        long upgradeMillis = TimeUnit.MICROSECONDS.toMillis(upgradeMicros);
+        return (requestId > upgradeMicros && requestId / 2 < upgradeMicros)
+                || (requestId > upgradeMillis && requestId / 2 < upgradeMillis);
+    }
+
+    /** Returns whether {@code requestId} is at most the floor and, if the floor came from a clock, can be from the same clock. */
+    private boolean isInSequenceOfFloor(int accountId, long requestId) {
         long floor = accounts.get(accountId, HIGHEST_EVICTED_ID);
         if (requestId > floor) {
             return false;

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.request;
 
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -25,6 +27,8 @@ final class Request {
     /** A posting's suspension timeout or an order's quota wait. */
     int timeoutMillis;
 
+    int priceProtectionBps;
+
     /** See {@link EventField#AGE_MILLIS}. */
     long ageMillis;
 
@@ -45,6 +49,7 @@ final class Request {
         quantity = 0;
         minQuantity = 0;
         timeoutMillis = 0;
+        priceProtectionBps = 0;
         ageMillis = 0;
         forwarder = 0;
         pendingTimestamp = NOT_PENDING;
@@ -64,8 +69,17 @@ final class Request {
         return this;
     }
 
-    /** Hashes what makes two requests with one id different. A retry may change its timeout. */
+    /** Hashes what makes two requests with one id different. It equals {@link #hashRules4Arguments} for an amend or a cancel. */
     long hashArguments(int templateId) {
+        long options = ((long) timeoutMillis << Integer.SIZE) | Integer.toUnsignedLong(priceProtectionBps);
+        long hash = hashRules4Arguments(templateId);
+        boolean hasOptions =
+                templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID;
+        return hasOptions ? KeyHash.combine(hash, options) : hash;
+    }
+
+    /** Returns the hash that rules versions 1 to 4 record. */
+    long hashRules4Arguments(int templateId) {
         long kind = ((long) templateId << Integer.SIZE) | ((long) side << Short.SIZE) | timeInForce;
         return KeyHash.combine(
                 KeyHash.combine(KeyHash.combine(kind, targetRequestId), price), KeyHash.combine(quantity, minQuantity));

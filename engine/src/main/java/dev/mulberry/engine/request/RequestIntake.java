@@ -26,6 +26,9 @@ import org.agrona.DirectBuffer;
 
 /** Decodes client commands, runs each at most once, and answers those that cannot run. */
 public final class RequestIntake {
+    /** Earlier rules ignore the timeout and the price protection of a repeat. */
+    private static final int FULL_HASH_RULES_VERSION = 5;
+
     private final PostCommandDecoder postDecoder = new PostCommandDecoder();
     private final AmendCommandDecoder amendDecoder = new AmendCommandDecoder();
     private final OrderCommandDecoder orderDecoder = new OrderCommandDecoder();
@@ -82,7 +85,8 @@ public final class RequestIntake {
         request.quantity = orderDecoder.quantity();
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
-        order.setWaitTerms(request.timeoutMillis, orderDecoder.priceProtectionBps());
+        request.priceProtectionBps = orderDecoder.priceProtectionBps();
+        order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
 
@@ -235,9 +239,16 @@ public final class RequestIntake {
             return;
         }
         RequestTable requests = state.requests();
-        long argumentHash = request.hashArguments(templateId);
+        long rules4Hash = request.hashRules4Arguments(templateId);
+        long argumentHash = state.controls().getRulesVersion() < FULL_HASH_RULES_VERSION
+                ? rules4Hash
+                : request.hashArguments(templateId);
         RequestTable.Status status =
                 requests.getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash);
+        if (status == RequestTable.Status.ID_REUSED && argumentHash != rules4Hash) {
+            // The first copy may precede the upgrade.
+            status = requests.getStatus(request.accountId, request.requestId, request.instrumentId, rules4Hash);
+        }
         Reason refusal = findRefusal(templateId == CancelCommandDecoder.TEMPLATE_ID, status, rowCount);
         if (status == RequestTable.Status.DUPLICATE) {
             long firstEventIndex =

@@ -1,0 +1,15 @@
+# Legal id sequences locked each other out
+
+Found by an independent tester (a model). Without a fault, new orders got `OUTCOME_UNKNOWN` for a counter from 10^15 beside the clock, and for counters beside one that starts at 1.
+
+**Cause.** `EvictedIds` joined all ids between half the time and the time. It also ranked gaps by relative width, by which the ids 1, 2, 3 are far apart and each kept a range.
+
+**Fix.** Under rules version 5, only ids of the last 30 days count as clock readings. Gaps below 4,096 merge first, and no gap is measured against an id below 2^26.
+
+**Alternatives and mistakes.** Absolute width alone joins two counters before two readings of a fine clock.
+Random ids, more than 16 sequences and clocks over 20 s apart stay open. An exact set of evicted ids grows without bound, any bounded superset holds
+unused ids, and running one of those could trade twice. Two tests in `EvictedIdsTest` that are expected to fail show it.
+
+**Test.** `EvictedIdsTest.denseSequencesDoNotLockEachOtherOut` and `sparseCountersDoNotLockEachOtherOut`.
+
+**Cost.** None. Ranges that were joined before the upgrade stay joined.
