@@ -7,7 +7,7 @@
   Queries are outside the subscription: the gateway repeats each step until it is answered.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.feed.codec" id="5"
-                   version="1" byteOrder="littleEndian">
+                   version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -42,6 +42,9 @@
     <field name="refusable" id="2" type="flag" description="0 for a cancel, and if an earlier copy may have run"/>
     <field name="accountId" id="3" type="int32"/>
     <field name="requestId" id="4" type="int64"/>
+    <field name="instrumentId" id="6" type="int32" sinceVersion="2"/>
+    <field name="repeatOnly" id="7" type="flag" sinceVersion="2"
+           description="1 if it breaks a current rule. Unless it repeats a request, it is refused with the reason NONE"/>
     <data name="command" id="5" type="Bytes"/>
   </sbe:message>
 

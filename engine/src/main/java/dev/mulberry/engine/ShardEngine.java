@@ -290,6 +290,11 @@ public final class ShardEngine {
         return state.requests().findFirstEventIndex(accountId, requestId, instrumentId);
     }
 
+    /** Returns whether a post, amend or order with this name would be answered as a repeat, and not run. */
+    public boolean mayHaveRun(int accountId, long requestId, int instrumentId) {
+        return state.requests().mayHaveRun(accountId, requestId, instrumentId);
+    }
+
     /** Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet. */
     public boolean isPostingCancelPending(Event cancelPending) {
         return queries.isPostingCancelPending(cancelPending);

@@ -40,6 +40,11 @@ final class CommandIntake {
 
     void submitCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
+        if (command.repeatOnly() == 1
+                && !shard.getEngine().mayHaveRun(command.accountId(), command.requestId(), command.instrumentId())) {
+            sender.addRefusal(commandNumber, Reason.NONE);
+            return;
+        }
         boolean refusable = command.refusable() != 0;
         Verdict memoryVerdict =
                 memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);

@@ -73,6 +73,7 @@ final class CommandPool {
         command.setInWindow(false);
         command.setSession(null);
         command.massCancel = null;
+        command.ruleRejection = null;
         command.withdrawnRequestId = PendingCommand.NO_TARGET;
         freeCommands.push(command);
     }

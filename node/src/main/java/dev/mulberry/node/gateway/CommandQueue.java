@@ -139,6 +139,8 @@ final class CommandQueue {
                     .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
                     .accountId(command.getSession().getReportAccountId())
                     .requestId(command.requestId)
+                    .instrumentId(command.instrumentId)
+                    .repeatOnly(BatchWriter.encodeFlag(command.ruleRejection != null))
                     .putCommand(command.bytes, 0, command.length));
             command.retransmitted = command.transmitted;
             command.transmitted = true;
@@ -175,6 +177,8 @@ final class CommandQueue {
             Rejection rejection = accountAtLimit ? ACCOUNT_AT_LIMIT : SHARD_REJECTIONS.get(reason);
             if (reason == Reason.REQUEST_ID_REUSED && command.massCancel != null) {
                 rejection = MASS_CANCEL_EVICTED;
+            } else if (reason == Reason.NONE && command.ruleRejection != null) {
+                rejection = command.ruleRejection;
             }
             context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection));
         }

@@ -49,6 +49,10 @@ final class PendingCommand {
     /** The one request that this part of a mass cancel ends, or {@link #NO_TARGET}. */
     long withdrawnRequestId;
 
+    /** The operator's rule that it breaks. An earlier copy may have run before that rule, so the leader looks it up first. */
+    @Nullable
+    Rejection ruleRejection;
+
     long arrivalNanos;
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
     boolean transmitted;

@@ -68,9 +68,7 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
-        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))
-                && validateInstrumentRules(
-                        session, post.requestId(), post.instrumentId(), post.price(), post.quantity())) {
+        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
             int length = commands.writePost(
                     session.getAccount().id(),
                     post.requestId(),
@@ -80,7 +78,11 @@ final class RequestHandler {
                     post.quantity(),
                     post.minQuantity(),
                     post.suspendAfterSilenceMillis());
-            routeCommand(shardId, createCommand(session, post.requestId(), post.instrumentId(), length, false));
+            checkRulesAndRoute(
+                    shardId,
+                    createCommand(session, post.requestId(), post.instrumentId(), length, false),
+                    post.price(),
+                    post.quantity());
         }
     }
 
@@ -91,9 +93,7 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
-        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))
-                && validateInstrumentRules(
-                        session, amend.requestId(), amend.instrumentId(), amend.price(), amend.quantity())) {
+        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
             int length = commands.writeAmend(
                     session.getAccount().id(),
                     amend.requestId(),
@@ -101,7 +101,11 @@ final class RequestHandler {
                     amend.targetRequestId(),
                     amend.price(),
                     amend.quantity());
-            routeCommand(shardId, createCommand(session, amend.requestId(), amend.instrumentId(), length, false));
+            checkRulesAndRoute(
+                    shardId,
+                    createCommand(session, amend.requestId(), amend.instrumentId(), length, false),
+                    amend.price(),
+                    amend.quantity());
         }
     }
 
@@ -113,9 +117,7 @@ final class RequestHandler {
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
-        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))
-                && validateInstrumentRules(
-                        session, order.requestId(), order.instrumentId(), order.price(), order.quantity())) {
+        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
             int length = commands.writeOrder(
                     session.getAccount().id(),
                     order.requestId(),
@@ -127,7 +129,11 @@ final class RequestHandler {
                     order.minQuantity(),
                     order.quotaWaitMillis(),
                     RequestValidator.getPriceProtectionBps(order));
-            routeCommand(shardId, createCommand(session, order.requestId(), order.instrumentId(), length, false));
+            checkRulesAndRoute(
+                    shardId,
+                    createCommand(session, order.requestId(), order.instrumentId(), length, false),
+                    order.price(),
+                    order.quantity());
         }
     }
 
@@ -238,15 +244,12 @@ final class RequestHandler {
         return rejection == null;
     }
 
-    /** Answers the request, and returns false, if it breaks a rule of its instrument. */
-    private boolean validateInstrumentRules(
-            Session session, long requestId, int instrumentId, long price, long quantity) {
-        Rejection rejection =
-                InstrumentValidator.checkTerms(context.getNode().getReferenceData(), instrumentId, price, quantity);
-        if (rejection != null) {
-            context.rejectRequest(session, requestId, rejection);
-        }
-        return rejection == null;
+    private void checkRulesAndRoute(int shardId, PendingCommand command, long price, long quantity) {
+        command.ruleRejection = selectFirst(
+                RequestValidator.checkQuantityLimit(command.getSession().getAccount(), quantity),
+                InstrumentValidator.checkTerms(
+                        context.getNode().getReferenceData(), command.instrumentId, price, quantity));
+        routeCommand(shardId, command);
     }
 
     private PendingCommand createCommand(
@@ -300,6 +303,7 @@ final class RequestHandler {
         }
         Account account = session.getAccount();
         boolean permitted = account.maxRequestsPerSecond() == Account.UNLIMITED
+                || command.ruleRejection != null
                 || session.getRateLimiter().tryAcquirePermit(account.maxRequestsPerSecond(), command.arrivalNanos);
         return permitted ? null : RATE_LIMIT;
     }

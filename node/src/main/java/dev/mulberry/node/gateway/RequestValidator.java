@@ -38,7 +38,7 @@ final class RequestValidator {
         Rejection rejection = account.role() == AccountRole.DEALER ? null : NOT_A_DEALER;
         rejection = selectFirst(rejection, checkSide(post.sideRaw()));
         rejection = selectFirst(rejection, checkPrice(post.price()));
-        rejection = selectFirst(rejection, checkQuantities(account, post.quantity(), post.minQuantity()));
+        rejection = selectFirst(rejection, checkQuantities(post.quantity(), post.minQuantity()));
         return selectFirst(
                 rejection,
                 checkMillis("suspendAfterSilenceMillis", post.suspendAfterSilenceMillis(), Integer.MAX_VALUE));
@@ -51,7 +51,7 @@ final class RequestValidator {
             rejection = selectFirst(rejection, checkPrice(amend.price()));
         }
         if (amend.quantity() != Protocol.UNCHANGED) {
-            return selectFirst(rejection, checkQuantities(account, amend.quantity(), 0));
+            return selectFirst(rejection, checkQuantities(amend.quantity(), 0));
         }
         return selectFirst(rejection, amend.price() == Protocol.UNCHANGED ? EMPTY_AMEND : null);
     }
@@ -62,7 +62,7 @@ final class RequestValidator {
         rejection =
                 selectFirst(rejection, order.timeInForceRaw() > TimeInForce.DAY.value() ? INVALID_TIME_IN_FORCE : null);
         rejection = selectFirst(rejection, checkPrice(order.price()));
-        rejection = selectFirst(rejection, checkQuantities(account, order.quantity(), order.minQuantity()));
+        rejection = selectFirst(rejection, checkQuantities(order.quantity(), order.minQuantity()));
         rejection =
                 selectFirst(rejection, checkMillis("quotaWaitMillis", order.quotaWaitMillis(), MAX_QUOTA_WAIT_MILLIS));
         return selectFirst(
@@ -103,16 +103,18 @@ final class RequestValidator {
                 : new Rejection(Reason.INVALID_PRICE, "price must be positive, not " + Prices.format(price));
     }
 
-    private static @Nullable Rejection checkQuantities(Account account, long quantity, long minQuantity) {
+    private static @Nullable Rejection checkQuantities(long quantity, long minQuantity) {
         Rejection rejection = checkRange(Reason.INVALID_QUANTITY, "quantity", quantity, 1, EngineSettings.MAX_QUANTITY);
-        rejection =
-                selectFirst(rejection, checkRange(Reason.INVALID_QUANTITY, "minQuantity", minQuantity, 0, quantity));
-        if (rejection == null && account.maxQuantity() != Account.UNLIMITED && quantity > account.maxQuantity()) {
+        return selectFirst(rejection, checkRange(Reason.INVALID_QUANTITY, "minQuantity", minQuantity, 0, quantity));
+    }
+
+    static @Nullable Rejection checkQuantityLimit(Account account, long quantity) {
+        if (account.maxQuantity() != Account.UNLIMITED && quantity > account.maxQuantity()) {
             return new Rejection(
                     Reason.QUANTITY_LIMIT,
                     "quantity " + quantity + " exceeds the account's limit of " + account.maxQuantity());
         }
-        return rejection;
+        return null;
     }
 
     private static @Nullable Rejection checkMillis(String fieldName, int millis, int maxMillis) {

@@ -185,6 +185,7 @@ class AdmissionTest extends VenueFixture {
     void appliesChangedLimitsToOpenSessionsButNeverToCancels() {
         venue.changeAccount("trader-1", account -> account.withLimits(100, 5));
         trader.buy(1, 0, 101);
+        venue.runMillis(5);
         buyUnits(trader, 2, 6);
         trader.cancel(9, 0, 8);
         venue.runMillis(5);
