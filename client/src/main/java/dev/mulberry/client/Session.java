@@ -164,11 +164,15 @@ public final class Session implements AutoCloseable {
      */
     public CompletableFuture<Void> subscribeToBook(
             Instrument instrument, int depth, Duration updateInterval, Consumer<Book> consumer) {
-        return sendQuery(Queries.subscribeToBook(
+        Query<Void> query = Queries.subscribeToBook(
                 instrument,
                 depth,
                 updateInterval,
-                book -> GuardedListener.runCallback("book consumer", () -> consumer.accept(book))));
+                book -> GuardedListener.runCallback("book consumer", () -> consumer.accept(book)));
+        CompletableFuture<Void> result = sendQuery(query);
+        var unused = result.whenComplete(
+                (value, failure) -> driver.enqueueTask(() -> driver.getCore().endQuery(query)));
+        return result;
     }
 
     /** Reads where the quantity of each posting is. A dealer sees its own postings, an operator all. */

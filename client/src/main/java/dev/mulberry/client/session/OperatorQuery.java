@@ -8,6 +8,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.OperatorRequestEncoder;
 import dev.mulberry.protocol.OperatorResponseDecoder;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.io.ByteArrayOutputStream;
 
 /** An operator command, chunked in both directions. The venue applies it once, however often it is resent. */
@@ -39,6 +40,12 @@ final class OperatorQuery extends Query<String> {
                     .putBody(body, offset, length));
             offset += length;
         } while (offset < body.length);
+    }
+
+    /** The node has already repeated the command for its own timeout. */
+    @Override
+    boolean isRetryable(Reason reason) {
+        return false;
     }
 
     @Override

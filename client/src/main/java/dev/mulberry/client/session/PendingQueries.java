@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that await an answer, and the open subscriptions. */
 final class PendingQueries {
     private static final int MAX_QUERY_COUNT = 65_536;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** Every answer starts with its queryId, which is all that this decoder reads. */
     private final UnsubscribeDecoder queryIdDecoder = new UnsubscribeDecoder();
@@ -24,6 +26,9 @@ final class PendingQueries {
 
     /** Holds the queries that can time out. Insertion order is expiry order. */
     private final Map<Long, Long> expiryNanosById = new LinkedHashMap<>();
+
+    /** Holds the refused queries that are sent again. Insertion order is due order. */
+    private final Map<Long, Long> retryNanosById = new LinkedHashMap<>();
 
     private final Cursors cursors;
     private final Duration timeout;
@@ -49,6 +54,7 @@ final class PendingQueries {
             return;
         }
         long queryId = random.nextLong(Long.MAX_VALUE);
+        query.queryId = queryId;
         queriesById.put(queryId, query);
         expiryNanosById.put(queryId, nowNanos + timeout.toNanos());
         if (writer != null) {
@@ -57,6 +63,7 @@ final class PendingQueries {
     }
 
     void resendQueries(FrameWriter writer) {
+        retryNanosById.clear();
         queriesById.forEach((queryId, query) -> query.encodeQuery(queryId, cursors, writer));
     }
 
@@ -68,17 +75,33 @@ final class PendingQueries {
         }
         if (!query.getResult().isDone()) {
             query.onAnswer(frame, cursors);
-        } else if (query.isSubscription()) {
-            writer.endFrame(writer.beginFrame(new UnsubscribeEncoder()).queryId(queryId));
         }
         if (query.getResult().isDone()) {
-            removeQuery(queryId);
+            endQuery(query, writer);
         } else if (query.isSubscription()) {
             expiryNanosById.remove(queryId);
+            query.lastRejection = null;
         }
     }
 
-    void failQuery(long queryId, MulberryException cause) {
+    /** Forgets a query whose future is done, and releases a subscription at the node. */
+    void endQuery(Query<?> query, @Nullable FrameWriter writer) {
+        if (removeQuery(query.queryId) != null && query.isSubscription() && writer != null) {
+            writer.endFrame(writer.beginFrame(new UnsubscribeEncoder()).queryId(query.queryId));
+        }
+    }
+
+    void onRejected(long queryId, MulberryException cause, long nowNanos) {
+        Query<?> query = queriesById.get(queryId);
+        if (query != null && query.isRetryable(cause.getReason())) {
+            query.lastRejection = cause;
+            retryNanosById.put(queryId, nowNanos + RETRY_DELAY.toNanos());
+        } else {
+            failQuery(queryId, cause);
+        }
+    }
+
+    private void failQuery(long queryId, MulberryException cause) {
         Query<?> query = removeQuery(queryId);
         if (query != null) {
             query.getResult().completeExceptionally(cause);
@@ -89,16 +112,37 @@ final class PendingQueries {
         List.copyOf(queriesById.keySet()).forEach(queryId -> failQuery(queryId, cause));
     }
 
-    /** Fails the queries that have timed out, and returns the next deadline. */
-    long poll(long nowNanos) {
+    /** Fails the queries that have timed out, repeats the refused ones, and returns the next deadline. */
+    long poll(@Nullable FrameWriter writer, long nowNanos) {
+        return Math.min(writer == null ? Long.MAX_VALUE : retryQueries(writer, nowNanos), expireQueries(nowNanos));
+    }
+
+    private long retryQueries(FrameWriter writer, long nowNanos) {
+        while (!retryNanosById.isEmpty()) {
+            Map.Entry<Long, Long> oldest = retryNanosById.entrySet().iterator().next();
+            if (nowNanos < oldest.getValue()) {
+                return oldest.getValue();
+            }
+            long queryId = oldest.getKey();
+            retryNanosById.remove(queryId);
+            Objects.requireNonNull(queriesById.get(queryId)).encodeQuery(queryId, cursors, writer);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long expireQueries(long nowNanos) {
         while (!expiryNanosById.isEmpty()) {
             Map.Entry<Long, Long> oldest = expiryNanosById.entrySet().iterator().next();
             if (nowNanos < oldest.getValue()) {
                 return oldest.getValue();
             }
+            MulberryException lastRejection = Objects.requireNonNull(queriesById.get(oldest.getKey())).lastRejection;
             failQuery(
                     oldest.getKey(),
-                    new MulberryException(Reason.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms"));
+                    lastRejection != null
+                            ? lastRejection
+                            : new MulberryException(
+                                    Reason.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms"));
         }
         return Long.MAX_VALUE;
     }

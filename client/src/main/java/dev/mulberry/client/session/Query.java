@@ -1,12 +1,20 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Reason;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One read, subscription or operator command, created by {@link Queries}. It is sent again after each reconnection. */
 public abstract class Query<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
+
+    long queryId;
+
+    @Nullable
+    MulberryException lastRejection;
 
     Query() {}
 
@@ -20,6 +28,12 @@ public abstract class Query<T> {
 
     /** Consumes one message of the answer, and completes the result after the last. */
     abstract void onAnswer(Frame frame, Cursors cursors);
+
+    /** The cut-offs precede {@code HISTORY_LOST} and correct the session's cursor. A second one concerns the query's own arguments. */
+    boolean isRetryable(Reason reason) {
+        return reason == Reason.UNAVAILABLE
+                || (reason == Reason.HISTORY_LOST && (lastRejection == null || lastRejection.getReason() != reason));
+    }
 
     /** Returns whether the query stays open after its first answer. */
     boolean isSubscription() {

@@ -131,6 +131,11 @@ public final class SessionCore {
         }
     }
 
+    /** Releases {@code query} after the application has ended its future. */
+    public void endQuery(Query<?> query) {
+        queries.endQuery(query, links.getWriter());
+    }
+
     /**
      * Continues the session at another site. Queries, and cancels that are not final, follow it.
      * Other unanswered requests end as {@code
@@ -190,7 +195,8 @@ public final class SessionCore {
         if (activeLink != null) {
             window.advanceLimit(activeLink);
         }
-        long deadlineNanos = Math.min(queries.poll(nowNanos), requests.poll(links.getWriter(), nowNanos));
+        long deadlineNanos =
+                Math.min(queries.poll(links.getWriter(), nowNanos), requests.poll(links.getWriter(), nowNanos));
         deadlineNanos = Math.min(deadlineNanos, streamStart.poll(cursors, nowNanos));
         boolean answerExpected = !requests.isEmpty() || queries.isAnswerExpected();
         if (activeLink != null && (requests.takeAnswered() || !answerExpected)) {
@@ -322,7 +328,10 @@ public final class SessionCore {
                             frame.decode(new MassCancelAcceptedDecoder()).requestId());
                 case QueryRejectedDecoder.TEMPLATE_ID -> {
                     QueryRejectedDecoder rejected = frame.decode(new QueryRejectedDecoder());
-                    queries.failQuery(rejected.queryId(), new MulberryException(rejected.reason(), rejected.detail()));
+                    queries.onRejected(
+                            rejected.queryId(),
+                            new MulberryException(rejected.reason(), rejected.detail()),
+                            nanoClock.getAsLong());
                 }
                 case BookDecoder.TEMPLATE_ID,
                         DigestDecoder.TEMPLATE_ID,

@@ -250,7 +250,9 @@ final class SiteLinks implements GatewayLink.Owner {
             return;
         }
         long nowNanos = nanoClock.getAsLong();
-        boolean refused = !Protocol.isTransient(cause.getReason());
+        // A rotation ends the connections of the old secret, and the next logon may have the new one.
+        boolean rotated = cause.getReason() == Reason.AUTHENTICATION_FAILED && link.getLogon() != null;
+        boolean refused = !Protocol.isTransient(cause.getReason()) && !rotated;
         boolean wasActive = active && link.equals(primary);
         if (refused || refusalCount == 0) {
             lastFailure = cause;

@@ -9,6 +9,7 @@ import dev.mulberry.client.session.FakeSite.NodeState;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.HeartbeatDecoder;
+import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import java.time.Duration;
@@ -24,6 +25,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends SessionFixture {
+    @Test
+    void sessionWithOneAddressLogsOnAgainAfterARotation() {
+        site.nodeCount = 1;
+        startSession(OPTIONS);
+
+        site.getActive()
+                .sendMessage(
+                        new LogoutEncoder(),
+                        logout -> logout.reason(Reason.AUTHENTICATION_FAILED).detail("rotated"));
+        advanceMillis(100);
+
+        assertThat(core.isClosed()).isFalse();
+        assertThat(site.connections).hasSize(2).last().isSameAs(site.getActive());
+    }
+
     @Test
     void holdsARequestUntilItsReportsCanBeResumed() {
         site.startsStreams = false;

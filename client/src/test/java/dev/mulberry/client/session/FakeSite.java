@@ -59,6 +59,7 @@ final class FakeSite implements Connector {
     private final Map<Long, Consumer<ExecutionReportEncoder>> argumentWritersById = new HashMap<>();
 
     int site;
+    int nodeCount = nodeStates.length;
     boolean startsStreams = true;
 
     FakeSite(int site) {
@@ -67,7 +68,7 @@ final class FakeSite implements Connector {
 
     @Override
     public int getNodeCount() {
-        return nodeStates.length;
+        return nodeCount;
     }
 
     @Override

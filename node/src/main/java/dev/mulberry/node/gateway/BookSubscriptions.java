@@ -251,14 +251,28 @@ final class BookSubscriptions {
                     context.getScheduler()
                             .addJob(
                                     subscriber.session.getAccount().id(),
-                                    () -> sendUpdate(subscriber, bookFrame, frameVersion));
+                                    () -> sendUpdate(subscriber, bookFrame, bookCursor, frameVersion));
                 }
             }
         }
 
-        private void sendUpdate(Subscriber subscriber, UnsafeBuffer bookFrame, long frameVersion) {
+        /** A session that has moved may have had reports that this site lacks, which no book here covers. */
+        private boolean coversReports(Cursor bookCursor, Session session) {
+            int shardId = key.instrument().shard();
+            Cursor known = channels.get(shardId).getProgress().getCursor();
+            return !session.isSubscribed()
+                    || bookCursor.covers(Cursor.of(origin -> Math.min(
+                            known.get(origin),
+                            session.getStream(shardId).delivered.get(origin))));
+        }
+
+        /** A book that a report has overtaken is skipped, and the next refresh replaces it. */
+        private void sendUpdate(Subscriber subscriber, UnsafeBuffer bookFrame, Cursor bookCursor, long frameVersion) {
             subscriber.updateQueued = false;
-            if (subscribers.contains(subscriber) && subscriber.session.isWritable()) {
+            if (!coversReports(bookCursor, subscriber.session)) {
+                subscriber.dueNanos = context.getNowNanos();
+                nextRefreshNanos = 0;
+            } else if (subscribers.contains(subscriber) && subscriber.session.isWritable()) {
                 subscriber.sentVersion = frameVersion;
                 new BookEncoder().wrap(bookFrame, BODY_OFFSET).queryId(subscriber.queryId);
                 subscriber.session.getOutput().appendFrames(bookFrame, 0, bookFrame.capacity());

@@ -1,22 +1,35 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is cut off from its site,
- * so a session with unanswered requests gets it only once another node has answered. Without it, the client moves.
+ * so a session gets it only once another node has answered. Without it, the client moves.
+ *
+ * <p>A session without unanswered requests gets its echo late in any case, so that it stays if no other node is better.
  */
 final class HeartbeatResponder {
     /** Several probe intervals, each of which a reachable leader answers. */
     private static final long ISOLATION_TIMEOUT_NANOS = 5 * ShardChannel.PROBE_INTERVAL_NANOS;
 
+    /** Exceeds the client library's longest failover timeout. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record DelayedEcho(Session session, long dueNanos) {}
+
     private final Map<Session, Long> withheldSequences = new LinkedHashMap<>();
+    private final PriorityQueue<DelayedEcho> delayedEchoes =
+            new PriorityQueue<>(Comparator.comparingLong(DelayedEcho::dueNanos));
     private final GatewayContext context;
     private final List<ShardChannel> channels;
     private long lastPeerMessageNanos;
@@ -28,11 +41,17 @@ final class HeartbeatResponder {
 
     void onHeartbeat(Session session, Frame frame) {
         long sequence = frame.decode(new HeartbeatDecoder()).sequence();
-        if (session.getPendingCommandCount() == 0 || !mayBeIsolated()) {
+        // A trading client replaces a standby that echoes sooner than a silent one, if both of its nodes are cut off.
+        boolean standby = !session.isSubscribed() && !session.isOperator();
+        if (standby || !mayBeIsolated()) {
             sendEcho(session, sequence);
         } else {
             // A quiet loop hears nobody either, until it asks.
-            withheldSequences.put(session, sequence);
+            if (withheldSequences.put(session, sequence) == null) {
+                delayedEchoes.add(new DelayedEcho(
+                        session,
+                        context.getNowNanos() + Math.min(MAX_DELAY_NANOS, session.getHeartbeatIntervalNanos())));
+            }
             channels.forEach(ShardChannel::requestProbe);
         }
     }
@@ -42,7 +61,22 @@ final class HeartbeatResponder {
         if (!withheldSequences.isEmpty()) {
             withheldSequences.forEach(HeartbeatResponder::sendEcho);
             withheldSequences.clear();
+            delayedEchoes.clear();
         }
+    }
+
+    /** Sends the delayed echoes that are due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        while (!delayedEchoes.isEmpty() && delayedEchoes.element().dueNanos() <= nowNanos) {
+            Session session = delayedEchoes.remove().session();
+            Long sequence = session.getPendingCommandCount() == 0 ? withheldSequences.remove(session) : null;
+            if (sequence != null) {
+                sendEcho(session, sequence);
+            }
+        }
+        return delayedEchoes.isEmpty()
+                ? Loop.NO_DEADLINE
+                : delayedEchoes.element().dueNanos();
     }
 
     void removeSession(Session session) {

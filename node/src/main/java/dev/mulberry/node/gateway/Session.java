@@ -127,6 +127,10 @@ final class Session {
         silenceTimeoutNanos = MAX_SILENT_INTERVAL_COUNT * TimeUnit.MILLISECONDS.toNanos(intervalMillis);
     }
 
+    long getHeartbeatIntervalNanos() {
+        return silenceTimeoutNanos / MAX_SILENT_INTERVAL_COUNT;
+    }
+
     void recordInput(long nowNanos) {
         lastReceiveNanos = nowNanos;
         inputBacklogSinceNanos =

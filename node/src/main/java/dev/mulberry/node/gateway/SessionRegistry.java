@@ -159,7 +159,7 @@ final class SessionRegistry {
             }
             nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS / (1 + sweepOrder.size() / SWEEP_SLICE_SIZE);
         }
-        return sweepOrder.isEmpty() ? Loop.NO_DEADLINE : nextSweepNanos;
+        return Math.min(heartbeats.poll(nowNanos), sweepOrder.isEmpty() ? Loop.NO_DEADLINE : nextSweepNanos);
     }
 
     void flushSessions(long nowNanos) {

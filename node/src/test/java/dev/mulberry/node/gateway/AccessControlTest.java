@@ -29,6 +29,7 @@ import dev.mulberry.protocol.OperatorRequestEncoder;
 import dev.mulberry.protocol.QuotaQueryEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
+import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -250,7 +251,12 @@ class AccessControlTest extends VenueFixture {
 
         FakeClient client = venue.connect("a1", "trader-2");
         client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(7));
+        client.sendMessage(new ShardLeadersQueryEncoder(), query -> query.queryId(8));
         venue.runMillis(5);
+        assertThat(client.mapMessages(new ShardLeadersDecoder(), ShardLeadersDecoder::queryId))
+                .containsExactly(8L);
+        // A node that hears no leader delays its echo, so that the client moves.
+        venue.runMillis(3_000);
         assertThat(client.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence))
                 .containsExactly(7L);
     }

@@ -25,6 +25,7 @@ import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.UnsubscribeEncoder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -193,6 +194,33 @@ class QueryTest extends VenueFixture {
         assertThat(books).doesNotHaveDuplicates().allMatch(book -> book.getFirst() == 7);
         assertThat(books.stream().map(book -> book.get(1)).distinct())
                 .containsExactly(POSTED_QUANTITY, POSTED_QUANTITY - 100);
+    }
+
+    @Test
+    void sendsNoBookThatIsOlderThanAReportBeforeIt() {
+        dealer.queryBook(0, 10);
+        for (int step = 1; step <= 200; step++) {
+            long amendCount = step;
+            dealer.sendMessage(
+                    new AmendEncoder(),
+                    amend -> amend.requestId(1 + amendCount).targetRequestId(1).price(FakeClient.PRICE + amendCount));
+            venue.runMillis(1 + step % 3);
+        }
+        venue.runMillis(50);
+
+        List<Long> prices = dealer.mapMessages(
+                new BookDecoder(), book -> book.levels().next().price());
+        Iterator<Long> nextPrices = prices.iterator();
+        // The first report is the posting's, and each later one raises its price by 1.
+        long reportedPrice = FakeClient.PRICE - 1;
+        for (int templateId : dealer.getTemplateIds()) {
+            if (templateId == ExecutionReportDecoder.TEMPLATE_ID) {
+                reportedPrice++;
+            } else if (templateId == BookDecoder.TEMPLATE_ID) {
+                assertThat(nextPrices.next()).isGreaterThanOrEqualTo(reportedPrice);
+            }
+        }
+        assertThat(prices).hasSizeGreaterThan(10).endsWith(FakeClient.PRICE + 200);
     }
 
     @Test
