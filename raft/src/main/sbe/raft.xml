@@ -122,4 +122,5 @@
   <sbe:message name="LossRecord" id="22" sinceVersion="2" description="Whether the log was empty or damaged, and has not recovered since">
     <field name="lost" id="1" type="uint8"/>
   </sbe:message>
+  <sbe:message name="Shutdown" id="11" sinceVersion="2" description="The sender's last message before its process exits"/>
 </sbe:messageSchema>

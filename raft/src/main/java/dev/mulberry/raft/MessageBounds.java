@@ -11,6 +11,7 @@ import dev.mulberry.raft.codec.RecoveryRequestDecoder;
 import dev.mulberry.raft.codec.RecoveryResponseDecoder;
 import dev.mulberry.raft.codec.RegistrationDecoder;
 import dev.mulberry.raft.codec.RejectionDecoder;
+import dev.mulberry.raft.codec.ShutdownDecoder;
 import dev.mulberry.raft.codec.TimeoutNowDecoder;
 import dev.mulberry.raft.codec.VoteRequestDecoder;
 import dev.mulberry.raft.codec.VoteResponseDecoder;
@@ -66,6 +67,7 @@ final class MessageBounds {
             case RecoveryRequestDecoder.TEMPLATE_ID -> RecoveryRequestDecoder.BLOCK_LENGTH;
             case RecoveryResponseDecoder.TEMPLATE_ID -> RecoveryResponseDecoder.BLOCK_LENGTH;
             case RegistrationDecoder.TEMPLATE_ID -> RegistrationDecoder.BLOCK_LENGTH;
+            case ShutdownDecoder.TEMPLATE_ID -> ShutdownDecoder.BLOCK_LENGTH;
             case MetadataDecoder.TEMPLATE_ID -> MetadataDecoder.BLOCK_LENGTH;
             case HardStateRecordDecoder.TEMPLATE_ID -> HardStateRecordDecoder.BLOCK_LENGTH;
             case EntriesRecordDecoder.TEMPLATE_ID -> EntriesRecordDecoder.BLOCK_LENGTH;

@@ -9,6 +9,7 @@ import dev.mulberry.raft.codec.RecoveryRequestDecoder;
 import dev.mulberry.raft.codec.RecoveryResponseDecoder;
 import dev.mulberry.raft.codec.RegistrationDecoder;
 import dev.mulberry.raft.codec.RejectionDecoder;
+import dev.mulberry.raft.codec.ShutdownDecoder;
 import dev.mulberry.raft.codec.TimeoutNowDecoder;
 import dev.mulberry.raft.codec.VoteRequestDecoder;
 import dev.mulberry.raft.codec.VoteResponseDecoder;
@@ -52,6 +53,10 @@ final class MessageDispatcher {
                 onRecoveryResponse(senderId, new RecoveryResponseDecoder().wrapAndApplyHeader(buffer, offset, header));
             case RegistrationDecoder.TEMPLATE_ID ->
                 onRegistration(senderId, new RegistrationDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case ShutdownDecoder.TEMPLATE_ID -> {
+                state.liveness.markCrashed(senderId);
+                yield true;
+            }
             case MetadataDecoder.TEMPLATE_ID -> onRemoval(SnapshotMetadata.decodeOrNull(buffer, offset, length));
             default -> false;
         };

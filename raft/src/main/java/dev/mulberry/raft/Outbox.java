@@ -8,6 +8,7 @@ import dev.mulberry.raft.codec.RecoveryRequestEncoder;
 import dev.mulberry.raft.codec.RecoveryResponseEncoder;
 import dev.mulberry.raft.codec.RegistrationEncoder;
 import dev.mulberry.raft.codec.RejectionEncoder;
+import dev.mulberry.raft.codec.ShutdownEncoder;
 import dev.mulberry.raft.codec.TimeoutNowEncoder;
 import dev.mulberry.raft.codec.VoteRequestEncoder;
 import dev.mulberry.raft.codec.VoteResponseEncoder;
@@ -102,6 +103,12 @@ final class Outbox {
                 .term(state.persistent.getTerm())
                 .lastIndex(state.log.getLastIndex());
         sendMessage(nodeId, message.limit());
+    }
+
+    void sendShutdown(int nodeId) {
+        sendMessage(
+                nodeId,
+                new ShutdownEncoder().wrapAndApplyHeader(buffer, 0, header).limit());
     }
 
     void sendRecoveryRequest(int nodeId, long nonce, boolean attested, boolean lossAccepted) {

@@ -108,6 +108,8 @@ final class WitnessRegistration {
         if (witnessId != NO_NODE && hasRegisteredVoters() && state.recovery.isRecovered()) {
             state.outbox.sendRegistration(witnessId, leaderNonce);
         }
+        // The sockets close only when the process ends, too late for its peers to tell the exit from a timeout.
+        state.log.getConfiguration().getOtherVoters(state.nodeId).forEach(state.outbox::sendShutdown);
     }
 
     /** Repeats the registration or its revocation, because either can be lost and a witness that restarts forgets it. */
@@ -154,6 +156,9 @@ final class WitnessRegistration {
     private void registerWith(int nodeId) {
         witnessId = nodeId;
         excludedId = findThirdVoter(nodeId);
+        // A new leader revokes the registration. If this replica leads next, it must not wait for 30 s of silence
+        // again.
+        state.liveness.markCrashed(excludedId);
         revocationNonce = state.random.nextLong();
         nextSendNanos = state.nowNanos;
     }

@@ -1,0 +1,77 @@
+package dev.mulberry.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Both survivors of a group of three must know that the third voter is down, whichever leads. Node 1 is the first leader. */
+class DownVoterTest {
+    private static final long REGISTRATION_MILLIS = 800;
+
+    private final TestCluster cluster = TestCluster.startGroup(3);
+
+    @Test
+    void survivorsRegisterAfterACleanStopWhoseSocketsCloseLate() {
+        getNode(3).group.shutDown();
+        cluster.runForMillis(700);
+        getNode(3).kill();
+
+        assertRecoversAfterCrash(2);
+    }
+
+    @Test
+    void survivorsRegisterIfTheLeadershipMovesRightAfterTheCrash() {
+        cluster.runForMillis(1000);
+        getNode(3).kill();
+        cluster.runForMillis(100);
+        cluster.transferLeadership(2);
+
+        assertRecoversAfterCrash(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void survivorsRegisterAgainIfTheRestartedOneLeadsBriefly(int survivorId, int restartedId) {
+        cluster.runForMillis(1000);
+        getNode(3).kill();
+        cluster.runForMillis(3000);
+        assertRecoversAfterCrash(restartedId);
+        if (cluster.awaitLeader().nodeId != restartedId) {
+            cluster.transferLeadership(restartedId);
+        }
+        cluster.transferLeadership(survivorId);
+
+        assertRecoversAfterCrash(restartedId);
+    }
+
+    /** Node 2 cannot tell that its witness has failed, and that witness would let it recover alone from an old disk. */
+    @Test
+    @ExpectedToFail
+    void registeredReplicaCommitsWithTheReturningVoterAfterItsWitnessFails() {
+        cluster.isolate(3);
+        cluster.runForMillis(32_000);
+        getNode(1).kill();
+        cluster.healNetwork();
+        cluster.runForMillis(5000);
+
+        assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty();
+        assertThat(cluster.findLeader()).isPresent();
+    }
+
+    private void assertRecoversAfterCrash(int nodeId) {
+        cluster.runForMillis(REGISTRATION_MILLIS);
+        long commandId = cluster.commitCommand();
+        getNode(nodeId).kill();
+        getNode(nodeId).start();
+
+        assertThat(cluster.measureMillis(cluster::commitCommand)).isLessThan(1000);
+        assertThat(cluster.awaitLeader().commands).contains(commandId);
+    }
+
+    private TestNode getNode(int nodeId) {
+        return cluster.getNode(nodeId);
+    }
+}
