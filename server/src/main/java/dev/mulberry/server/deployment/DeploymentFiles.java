@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Turns a cluster file into the operator's directory, which holds the authority's key and the operator's secret, and a
@@ -32,9 +33,12 @@ public final class DeploymentFiles {
         ClusterConfiguration requested = ClusterConfiguration.read(clusterFile);
         Path file = DurableFiles.createDirectories(outputDirectory).resolve(ClusterConfiguration.FILE_NAME);
         ClusterConfiguration previous = Files.exists(file) ? ClusterConfiguration.read(file) : requested;
-        requested.requireSameShape(previous.topology());
+        List<ClusterConfiguration> earlierRuns = Files.exists(file) ? readEarlierRuns(previous) : List.of();
+        earlierRuns.forEach(earlier -> requested.requireSameShape(earlier.topology()));
         for (NodeConfiguration node : requested.nodes()) {
-            if (previous.findNode(node.nodeId()).isEmpty()) {
+            if (earlierRuns.stream()
+                            .anyMatch(earlier -> earlier.findNode(node.nodeId()).isEmpty())
+                    || (Files.exists(file) && lacksCredentials(previous, node))) {
                 Path directory = DurableFiles.createDirectories(getNodeDirectory(previous, node));
                 Files.writeString(directory.resolve(ADDED_FILE_NAME), "This node joins a site that already exists.\n");
             }
@@ -70,6 +74,24 @@ public final class DeploymentFiles {
     public static boolean isAddedNode(ClusterConfiguration cluster, NodeConfiguration node) {
         return Files.exists(cluster.file().resolveSibling(ADDED_FILE_NAME))
                 || Files.exists(getNodeDirectory(cluster, node).resolve(ADDED_FILE_NAME));
+    }
+
+    /** The operator may have edited the file of {@code output} itself. Each node's copy still shows the last run. */
+    private static List<ClusterConfiguration> readEarlierRuns(ClusterConfiguration output) {
+        return Stream.concat(
+                        Stream.of(output),
+                        output.nodes().stream()
+                                .map(node -> getNodeDirectory(output, node).resolve(ClusterConfiguration.FILE_NAME))
+                                .filter(Files::exists)
+                                .map(ClusterConfiguration::read))
+                .toList();
+    }
+
+    /** Returns whether an earlier run finished its credentials, of which the operator's hash is the last, without {@code node}. */
+    private static boolean lacksCredentials(ClusterConfiguration output, NodeConfiguration node) {
+        return Files.exists(output.getOperatorHashFile())
+                && Stream.of(output.getCertificateFile(node), output.getKeyFile(node), getNodeDirectory(output, node))
+                        .noneMatch(Files::exists);
     }
 
     /** A certificate that the operator deleted is replaced, and only its copy for the node still shows its key. */
