@@ -39,6 +39,7 @@ public record NodePlacement(
                 node.acceptsWork()
                         && site.leaderlessGroupCount() == 0
                         && groupsSettled
+                        && ReplicaPlanner.planSteps(site.withRecoveredNodes()).isEmpty()
                         && PlacementService.planSteps(site).isEmpty());
     }
 

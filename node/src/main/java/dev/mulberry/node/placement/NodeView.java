@@ -22,6 +22,10 @@ record NodeView(
         return state == NodeState.ACTIVE && liveness == Liveness.RUNNING && stable;
     }
 
+    boolean isDown() {
+        return liveness == Liveness.DOWN || liveness == Liveness.LOST;
+    }
+
     boolean needsEvacuation() {
         return state == NodeState.REMOVED || liveness == Liveness.LOST;
     }

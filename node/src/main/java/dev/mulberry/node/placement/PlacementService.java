@@ -68,6 +68,7 @@ public final class PlacementService implements LoopService {
                         loop.getNodeBusyShare() > SATURATED_BUSY_SHARE,
                         statuses.getStatuses(),
                         loop.getTimeSource().getMonotonicNanos())));
+        control.addProblemSource(() -> monitor == null ? List.of() : monitor.listProblems());
         new NodeCommands(node, control, this::awaitSurvey).registerCommands();
         control.registerCommand(AttestCommand.NAME, Scope.NODE, new AttestCommand(node, loop, control, statuses));
     }

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * Plans one round of replica moves. A move adds a learner, promotes it once it holds the log and the history, and only
- * then removes a voter, so a group never has fewer copies than before.
+ * then removes a voter, so a group never has fewer copies than before. A group with too few voters keeps them all.
  */
 final class ReplicaPlanner {
     /** Limits the disk and network bandwidth that copying takes from orders. */
@@ -53,7 +53,7 @@ final class ReplicaPlanner {
                     .flatMap(group -> findBestMove(group).stream())
                     .toList();
             Optional<Move> picked = candidates.stream()
-                    .filter(move -> site.getNode(move.sourceId()).needsEvacuation())
+                    .filter(move -> site.getNode(move.sourceId()).needsEvacuation() || site.lacksVoters(move.group()))
                     .findFirst()
                     .or(() -> pickBalancingMove(candidates));
             if (picked.isEmpty()) {

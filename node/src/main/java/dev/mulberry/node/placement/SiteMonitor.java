@@ -24,9 +24,15 @@ final class SiteMonitor {
     private final Map<Integer, Long> healthySinceNanos = new HashMap<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
     private final Map<Integer, LoadEstimator> estimatorsByGroup = new HashMap<>();
+    private List<String> problems = List.of();
 
     SiteMonitor(int site) {
         this.site = site;
+    }
+
+    /** Returns what the last survey found wrong with the groups' members, and what an operator should do. */
+    List<String> listProblems() {
+        return problems;
     }
 
     /** Records a survey. {@code reports} holds the nodes that answered, by node id. */
@@ -54,7 +60,10 @@ final class SiteMonitor {
         List<GroupView> groups = leadersByGroup.values().stream()
                 .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
                 .toList();
-        return new SiteView(topology.getReplicaCount(), nodes, groups, topology.getShardCount() + 1 - groups.size());
+        SiteView view =
+                new SiteView(topology.getReplicaCount(), nodes, groups, topology.getShardCount() + 1 - groups.size());
+        problems = MembershipDiagnosis.listProblems(view, reports);
+        return view;
     }
 
     private NodeView observeNode(int nodeId, NodeState state, @Nullable NodeReport report, long nowNanos) {

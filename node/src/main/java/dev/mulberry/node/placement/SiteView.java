@@ -26,9 +26,41 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                 .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, 1));
     }
 
-    /** Returns whether one of the group's replicas is being replaced. */
+    /** Returns whether one of the group's replicas is being replaced or added. */
     boolean isMoving(GroupView group) {
-        return group.members().getMembers().size() > replicaCount;
+        return group.members().getMembers().size() > replicaCount
+                || !group.members().learners().isEmpty();
+    }
+
+    boolean lacksVoters(GroupView group) {
+        return group.members().voters().size() < replicaCount;
+    }
+
+    /** Returns the site as it will be once each node that is not down has caught up and takes work. */
+    SiteView withRecoveredNodes() {
+        List<NodeView> recoveredNodes = nodes.stream()
+                .map(node -> node.isDown()
+                        ? node
+                        : new NodeView(
+                                node.nodeId(),
+                                node.state(),
+                                Liveness.RUNNING,
+                                true,
+                                node.servingClients(),
+                                node.shardLoopCount()))
+                .toList();
+        List<GroupView> recoveredGroups = groups.stream()
+                .map(group -> new GroupView(
+                        group.group(),
+                        group.leaderId(),
+                        group.members(),
+                        group.members().getMembers().stream()
+                                .filter(nodeId -> !getNode(nodeId).isDown())
+                                .toList(),
+                        group.load(),
+                        group.longTermLoad()))
+                .toList();
+        return new SiteView(replicaCount, recoveredNodes, recoveredGroups, leaderlessGroupCount);
     }
 
     /** Counts the groups of {@code nodeId} that would have no up-to-date majority if it and those nodes stopped. */

@@ -40,9 +40,10 @@ final class ModelSite {
     private static final double LOAD_NOISE = 0.3;
 
     final List<Group> groups;
+    final List<Group> duplicateGroups = new ArrayList<>();
     final Set<Integer> stoppedNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
-    private final SiteMonitor monitor = new SiteMonitor(0);
+    final SiteMonitor monitor = new SiteMonitor(0);
     private final SplittableRandom random = new SplittableRandom(1);
 
     ReferenceData data = ReferenceData.createInitial(1, SecretHash.hashSecret("an-operator-secret-for-tests"));
@@ -96,7 +97,7 @@ final class ModelSite {
         Map<Integer, NodeReport> reports = new TreeMap<>();
         List<Integer> groupIds = groups.stream().map(group -> group.id).toList();
         topology.getNodeIds().stream().filter(this::isRunning).forEach(nodeId -> {
-            List<LedGroup> ledGroups = groups.stream()
+            List<LedGroup> ledGroups = Stream.concat(groups.stream(), duplicateGroups.stream())
                     .filter(group -> group.leaderId == nodeId)
                     .map(this::describeGroup)
                     .toList();
@@ -125,6 +126,7 @@ final class ModelSite {
         Group group = groups.get(step.group());
         List<Integer> subject = List.of(step.subjectId());
         assertThat(step.executorId()).isEqualTo(group.leaderId);
+        int minVoterCount = Math.min(group.voters.size(), topology.getReplicaCount());
         group.learners.removeAll(subject);
         switch (step.action()) {
             case TRANSFER_LEADERSHIP -> group.leaderId = step.subjectId();
@@ -133,7 +135,7 @@ final class ModelSite {
             case REMOVE_MEMBER -> group.voters.removeAll(subject);
             default -> throw new AssertionError("unexpected " + step);
         }
-        assertThat(group.voters).contains(group.leaderId).hasSizeGreaterThanOrEqualTo(topology.getReplicaCount());
+        assertThat(group.voters).contains(group.leaderId).hasSizeGreaterThanOrEqualTo(minVoterCount);
     }
 
     private boolean isRunning(int nodeId) {

@@ -1,0 +1,45 @@
+package dev.mulberry.node.placement;
+
+import dev.mulberry.node.placement.NodeReport.LedGroup;
+import dev.mulberry.node.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Finds groups that serve orders, but whose members do not give the promised durability. */
+final class MembershipDiagnosis {
+    private MembershipDiagnosis() {}
+
+    static List<String> listProblems(SiteView site, Map<Integer, NodeReport> reportsByNodeId) {
+        List<String> problems = new ArrayList<>();
+        long smallGroupCount = site.groups().stream().filter(site::lacksVoters).count();
+        if (smallGroupCount > 0) {
+            problems.add(smallGroupCount + " groups of its site have fewer voters than replica_count "
+                    + site.replicaCount() + ". They grow once that many nodes are in service.");
+        }
+        Map<Integer, GroupView> groupsById =
+                site.groups().stream().collect(Collectors.toMap(GroupView::group, group -> group));
+        reportsByNodeId.forEach((nodeId, report) -> {
+            for (LedGroup led : report.ledGroups()) {
+                GroupView other = Objects.requireNonNull(groupsById.get(led.group()));
+                // A deposed leader of the same group counts its successor as a member.
+                if (!other.members().isMember(nodeId)
+                        && !led.voters().contains(other.leaderId())
+                        && !led.learners().contains(other.leaderId())) {
+                    problems.add(
+                            "shard " + led.group() + " of its site has two independent groups, "
+                                    + formatNames(other.members().voters())
+                                    + " and " + formatNames(led.voters())
+                                    + ". Stop all nodes that were bootstrapped after the site was created, and start them on empty data directories.");
+                }
+            }
+        });
+        return problems;
+    }
+
+    private static List<String> formatNames(List<Integer> nodeIds) {
+        return nodeIds.stream().sorted().map(NodeId::formatName).toList();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.mulberry.node.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MembershipRepairTest {
+    @Test
+    void groupsWithTooFewVotersAreReportedAndGrow() {
+        ModelSite site = new ModelSite(5, 5);
+        site.groups.forEach(group -> group.voters.removeLast());
+        site.runForSeconds(1);
+        assertThat(site.monitor.listProblems()).singleElement().asString().contains("65 groups", "replica_count 5");
+
+        site.runForSeconds(100);
+
+        assertThat(site.groups).allMatch(group -> group.voters.size() == 5);
+        assertThat(site.monitor.listProblems()).isEmpty();
+    }
+
+    @Test
+    void twoIndependentGroupsOfOneShardAreReported() {
+        ModelSite site = new ModelSite(6, 3);
+        site.duplicateGroups.add(new ModelSite.Group(0, new int[] {4, 5, 6}));
+
+        site.surveySite();
+
+        assertThat(site.monitor.listProblems()).singleElement().asString().contains("[a1, a2, a3]", "[a4, a5, a6]");
+    }
+
+    @Test
+    void addedNodeIsNotSettledWhileARestartedNodeDelaysItsShare() {
+        ModelSite site = new ModelSite(3, 3);
+        site.setNodeCount(4);
+        site.runForSeconds(6);
+        site.stoppedNodeIds.add(2);
+        site.runForSeconds(2);
+        site.stoppedNodeIds.clear();
+        site.runForSeconds(5);
+
+        assertThat(site.getPlacements().getLast().replicaCount()).isZero();
+        assertThat(site.getPlacements().getLast().settled()).isFalse();
+        site.runForSeconds(200);
+        assertThat(site.getPlacements().getLast().settled()).isTrue();
+    }
+}
