@@ -118,6 +118,11 @@ public final class Node {
         return writeAheadLog;
     }
 
+    /** See {@link ReplicaStorage#getMaxVoterCount}. */
+    public int getMaxVoterCount() {
+        return storage.getMaxVoterCount();
+    }
+
     public NodeContext getContext() {
         return context;
     }

@@ -15,6 +15,10 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Exclusive use of a node's data directory.
@@ -66,18 +70,27 @@ final class DataDirectory implements Closeable {
                         .getName();
     }
 
+    /** The identity is stored twice, which tells a damaged file from a directory of another node. */
     private static void verifyIdentity(Path directory, String identity) throws IOException {
         String expected = VERSION_PREFIX + identity;
-        Path file = directory.resolve("identity");
-        if (!Files.exists(file)) {
-            DurableFiles.replaceFile(file, expected + "\n");
+        List<Path> files = List.of(directory.resolve("identity"), directory.resolve("identity.copy"));
+        SequencedMap<Path, String> textsByFile = new LinkedHashMap<>();
+        for (Path file : files) {
+            if (Files.exists(file)) {
+                textsByFile.put(file, Files.readString(file, StandardCharsets.ISO_8859_1));
+            }
         }
-        String actual = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        if (actual.equals(PREVIOUS_VERSION_PREFIX + identity)) {
-            DurableFiles.replaceFile(file, expected + "\n");
-        } else if (!actual.equals(expected)) {
-            throw new ConfigurationException(
-                    file + " says that the directory belongs to '" + actual + "', but this is '" + expected + "'");
+        List<String> acceptedTexts = List.of(expected, PREVIOUS_VERSION_PREFIX + identity);
+        if (!textsByFile.isEmpty()
+                && textsByFile.values().stream().map(String::strip).noneMatch(acceptedTexts::contains)) {
+            Map.Entry<Path, String> actual = textsByFile.firstEntry();
+            throw new ConfigurationException(actual.getKey() + " says that the directory belongs to '"
+                    + actual.getValue().strip() + "', but this is '" + expected + "'");
+        }
+        for (Path file : files) {
+            if (!(expected + "\n").equals(textsByFile.get(file))) {
+                DurableFiles.replaceFile(file, expected + "\n");
+            }
         }
     }
 }

@@ -160,6 +160,8 @@ public final class ServerProcess {
                 configuration.resources().getNodeSettings(),
                 new SecretHash(cluster.readOperatorHash()));
         NodeServer server = new NodeServer(config, fileSystem, waitForValidCertificate(), environment);
+        ReplicaCountFile.verifyReplicaCount(
+                fileSystem, cluster, server.getNode().getMaxVoterCount());
         if (configuration.resources().logIoUring()) {
             server.useIoUring(configuration.dataDirectory()::resolve);
         }

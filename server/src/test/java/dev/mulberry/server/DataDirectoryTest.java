@@ -81,9 +81,26 @@ class DataDirectoryTest {
                 .hasMessageContainingAll("version=3", "version=2");
     }
 
+    @Test
+    void repairsAFlippedBitAnywhereInTheIdentity() throws IOException {
+        ClusterConfiguration cluster = TestClusters.createCluster(directory);
+        DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+        Path file = directory.resolve("data/a1/identity");
+        byte[] intact = Files.readAllBytes(file);
+
+        for (int index = 0; index < intact.length; index++) {
+            byte[] damaged = intact.clone();
+            damaged[index] ^= 1;
+            Files.write(file, damaged);
+            DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
+            assertThat(file).hasBinaryContent(intact);
+        }
+    }
+
     private Path createIdentityOfVersion(ClusterConfiguration cluster, int version) throws IOException {
         DataDirectory.lockDirectory(cluster, cluster.getNode("a1")).close();
         Path file = directory.resolve("data/a1/identity");
+        Files.deleteIfExists(file.resolveSibling("identity.copy"));
         return Files.writeString(file, Files.readString(file).replaceFirst("version=[0-9]+", "version=" + version));
     }
 }

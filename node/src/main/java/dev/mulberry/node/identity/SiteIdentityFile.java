@@ -20,27 +20,41 @@ public final class SiteIdentityFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityFile.class);
     private static final String QUARANTINE_DIRECTORY = "quarantine/unidentified/";
     private static final String PATH = "site-identity";
+
+    /** Tells a directory that has lost {@link #PATH} from one of release 0.1.0, which never had it. */
+    private static final String COPY_PATH = PATH + ".copy";
+
     private static final FormatHeader FORMAT = new FormatHeader(PATH, 0x4449534D, 1, Integer.BYTES + Long.BYTES);
 
     private SiteIdentityFile() {}
 
     public static void writeIdentity(FileSystem fileSystem, SiteIdentity identity) throws IOException {
+        writeFile(fileSystem, COPY_PATH, identity);
+        writeFile(fileSystem, PATH, identity);
+    }
+
+    private static void writeFile(FileSystem fileSystem, String path, SiteIdentity identity) throws IOException {
         FORMAT.replaceFile(
                 fileSystem,
-                PATH,
+                path,
                 fields -> fields.putInt(identity.incarnation()).putLong(identity.bootstrapId()));
     }
 
     /** Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0. */
     static SiteIdentity loadIdentity(FileSystem fileSystem) throws IOException {
-        if (!fileSystem.exists(PATH)) {
+        String path = fileSystem.exists(PATH) ? PATH : COPY_PATH;
+        if (!fileSystem.exists(path)) {
             if (!listRaftPaths(fileSystem).isEmpty()) {
                 return SiteIdentity.UNRECORDED;
             }
         } else {
             try {
-                ByteBuffer fields = FORMAT.readFile(fileSystem, PATH);
-                return new SiteIdentity(fields.getInt(), fields.getLong());
+                ByteBuffer fields = FORMAT.readFile(fileSystem, path);
+                SiteIdentity identity = new SiteIdentity(fields.getInt(), fields.getLong());
+                if (!fileSystem.exists(PATH) || !fileSystem.exists(COPY_PATH)) {
+                    writeIdentity(fileSystem, identity);
+                }
+                return identity;
             } catch (CorruptDataException error) {
                 LOGGER.warn(
                         "{} is damaged, so the node moves its data to {} and is rebuilt from its peers: {}",

@@ -151,7 +151,12 @@ public final class SiteIdentityGuard {
     }
 
     private String describeConflict(int peerId, SiteIdentity peerIdentity) {
+        long matchingCount = 1
+                + identitiesByPeerId.values().stream().filter(identity::equals).count();
+        String outdatedNode = 2 * matchingCount > node.getSiteNodeCount()
+                ? ": that of " + NodeId.formatName(peerId) + " differs from most"
+                : "";
         return "its data directory belongs to " + identity + " of the site, and that of " + NodeId.formatName(peerId)
-                + " to " + peerIdentity + ", so they do not connect. Empty the outdated directory.";
+                + " to " + peerIdentity + ", so they do not connect. Empty the outdated directory" + outdatedNode + ".";
     }
 }

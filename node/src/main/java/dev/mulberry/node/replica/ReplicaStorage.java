@@ -82,6 +82,14 @@ public final class ReplicaStorage {
         return log;
     }
 
+    /** Returns the size of the largest group that the directory holds, or 0. Call it before the loops run. */
+    public int getMaxVoterCount() {
+        return raftGroups.values().stream()
+                .mapToInt(group -> group.getConfiguration().voters().size())
+                .max()
+                .orElse(0);
+    }
+
     FileSystem getFileSystem() {
         return fileSystem;
     }

@@ -40,6 +40,17 @@ class SiteIdentityFileTest {
     }
 
     @Test
+    void missingIdentityIsNotMistakenForThatOfTheFirstRelease() throws IOException {
+        SiteIdentity identity = new SiteIdentity(1, 7);
+        SiteIdentityFile.writeIdentity(disk, identity);
+        disk.setContents("wal/0.log", new byte[] {1});
+        disk.delete("site-identity");
+
+        assertThat(SiteIdentityFile.loadIdentity(disk)).isEqualTo(identity);
+        assertThat(List.of("site-identity", "wal/0.log")).allMatch(disk::exists);
+    }
+
+    @Test
     void damagedIdentityQuarantinesOnlyTheFilesOfTheNode() throws IOException {
         String segmentPath = "history/0-0/%016x-%016x-%016x.events".formatted(0, 0, 0);
         List<String> ownPaths = List.of(segmentPath, "snapshots/0.snapshot", "wal/0.log");
