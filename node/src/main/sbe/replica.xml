@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.replica.codec" id="4"
-                   version="1" byteOrder="littleEndian" description="Leader announcements and state transfer">
+                   version="2" byteOrder="littleEndian" description="Leader announcements and state transfer">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -61,6 +61,12 @@
   <sbe:message name="HistoryExpired" id="7">
     <field name="origin" id="1" type="uint8"/>
     <field name="startIndex" id="2" type="int64"/>
+    <field name="runningHash" id="3" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="HistoryMissing" id="8" sinceVersion="2">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="firstStoredIndex" id="2" type="int64"/>
     <field name="runningHash" id="3" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

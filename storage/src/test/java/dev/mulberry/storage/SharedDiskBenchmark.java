@@ -1,6 +1,7 @@
 package dev.mulberry.storage;
 
 import dev.mulberry.storage.file.LocalFileSystem;
+import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistorySettings;
 import dev.mulberry.storage.history.IndexAndHash;
@@ -81,7 +82,13 @@ final class SharedDiskBenchmark {
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             executor.submit(
                     () -> ShardHistory.open(
-                            disk, executor, HistorySettings.DEFAULT, shards.size(), positions, () -> {}),
+                            disk,
+                            executor,
+                            new HistoryArchive(disk, executor),
+                            HistorySettings.DEFAULT,
+                            shards.size(),
+                            positions,
+                            () -> {}),
                     shards::add);
         }
         executor.runPendingTasks();

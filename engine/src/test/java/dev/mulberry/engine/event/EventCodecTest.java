@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.RunningHash;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.HistorySettings;
@@ -75,8 +76,15 @@ class EventCodecTest {
     void historyReturnsEveryEventWithItsKeysFromPackedBlocks(boolean compress) throws IOException {
         ManualExecutor executor = new ManualExecutor();
         HistorySettings settings = new HistorySettings(8192, 2, 1 << 20, 0).withEncoding(new HistoryPacker(), compress);
+        MemoryFileSystem disk = new MemoryFileSystem();
         OriginLog log = ShardHistory.open(
-                        new MemoryFileSystem(), executor, settings, 0, List.of(IndexAndHash.START), () -> {})
+                        disk,
+                        executor,
+                        new HistoryArchive(disk, executor),
+                        settings,
+                        0,
+                        List.of(IndexAndHash.START),
+                        () -> {})
                 .getLog(0);
         List<EventType> types = List.of(EventType.values());
         List<String> expected = new ArrayList<>();

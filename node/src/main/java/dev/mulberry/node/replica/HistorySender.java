@@ -2,10 +2,13 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
+import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.OriginLog;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
@@ -61,6 +64,9 @@ final class HistorySender {
 
     private void startRead() {
         OriginLog log = history.getFiles().getLog(origin);
+        if (nextIndex == 1 && log.getStartPosition().index() == 0) {
+            reportMissingPrefix(log);
+        }
         if (nextIndex > log.getLastIndex()) {
             reading = false;
             return;
@@ -78,6 +84,21 @@ final class HistorySender {
                 replica.sendTransferMessage(peerId, new HistoryExpired(origin, log.getStartPosition()));
             }
         });
+    }
+
+    private void reportMissingPrefix(OriginLog log) {
+        IndexAndHash firstStored = IndexAndHash.START;
+        for (HistoryGap gap : log.getGaps()) {
+            if (gap.previous().equals(firstStored)) {
+                firstStored = gap.last();
+            }
+        }
+        if (firstStored.index() == log.getLastIndex()) {
+            firstStored = IndexAndHash.UNKNOWN;
+        }
+        if (firstStored.index() > 0) {
+            replica.sendTransferMessage(peerId, new HistoryMissing(origin, firstStored));
+        }
     }
 
     private void sendPage(HistoryPage page) {

@@ -82,11 +82,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         List<IndexAndHash> positions = stateMachine.getHistoryPositions();
         // A damaged snapshot says nothing about where the history ends, so all of the history that is intact is kept.
         this.history = new ReplicaHistory(
-                this,
-                host,
-                metadata == null
-                        ? Collections.nCopies(positions.size(), new IndexAndHash(Long.MAX_VALUE, 0))
-                        : positions);
+                this, host, metadata == null ? Collections.nCopies(positions.size(), IndexAndHash.UNKNOWN) : positions);
         history.requirePositions(positions);
         this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, host);
         this.appliesInBackground =
@@ -101,7 +97,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
     }
 
-    /** Returns whether this replica leads, has applied every entry of earlier terms, and holds its whole history. */
+    /** Returns whether this replica leads, has applied every entry of earlier terms, and holds the end of its history. */
     @Override
     public boolean isLeader() {
         return leader;
@@ -252,7 +248,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (node.isShuttingDown()) {
             raftGroup.shutDown();
         }
-        boolean fit = nodeHealthy && history.isComplete() && !getHistory().isBacklogged();
+        boolean fit = nodeHealthy && history.isIntact() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
             fitToLead = fit;
             raftGroup.setPreferNotToLead(!fit);
@@ -269,7 +265,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                         raftGroup.isMember() || raftGroup.isRecoveringVoter(),
                         leader,
                         leader && stateMachine.isAwaitingRollbackCheck(),
-                        history.isComplete(),
+                        history.isIntact(),
                         snapshotFile.getDurableIndex(),
                         appliedBytes));
     }

@@ -3,21 +3,27 @@ package dev.mulberry.node.replica;
 import dev.mulberry.engine.event.HistoryPacker;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.RunningHash;
+import dev.mulberry.storage.history.EventBatch;
+import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.HistorySettings;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -25,8 +31,8 @@ import java.util.stream.IntStream;
  * Keeps a replica's history files in step with its state machine.
  *
  * <p>Every replica derives the same events, so it does not matter whether an event comes from the local state machine or
- * from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, after
- * damage. Events that are already there are skipped, and missing ones are fetched from the group's other members.
+ * from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, and
+ * damage leaves gaps in them. Events that are already there are skipped, and missing ones are fetched from the group's other members.
  */
 final class ReplicaHistory {
     private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -35,6 +41,8 @@ final class ReplicaHistory {
     private final FileSystem fileSystem;
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
+    private final HistoryArchive archive;
+    private final HistoryFetcher fetcher;
 
     /** The last index of each origin log that the files must reach. */
     private final long[] requiredIndexes;
@@ -44,9 +52,7 @@ final class ReplicaHistory {
     private int pendingSyncCount;
     private boolean hasUnsyncedFetches;
     private boolean complete = true;
-    private int peerIndex;
-    private boolean awaitingAnswer;
-    private long requestDeadlineNanos;
+    private boolean started;
 
     /** Opens the files and discards the events after {@code positions}. Blocks. */
     ReplicaHistory(Replica replica, ReplicaHost host, List<IndexAndHash> positions) throws IOException {
@@ -57,6 +63,8 @@ final class ReplicaHistory {
                 .withEncoding(
                         new HistoryPacker(), host.getNodeContext().getSettings().compressHistory())
                 .scaleDown(host.getNodeContext().getSettings().bufferScale());
+        this.archive = host.getArchive();
+        this.fetcher = new HistoryFetcher(replica);
         this.requiredIndexes = new long[positions.size()];
         this.files = openFiles(positions);
     }
@@ -69,9 +77,29 @@ final class ReplicaHistory {
         return origin < requiredIndexes.length;
     }
 
-    /** Returns whether the files hold every event that was applied or {@linkplain #requirePositions required}. */
+    /** Returns whether the files reach the last event that was applied or {@linkplain #requirePositions required}. */
     boolean isComplete() {
         return complete;
+    }
+
+    /** Returns whether the files are complete and have no known gap. */
+    boolean isIntact() {
+        return complete && !files.hasGaps();
+    }
+
+    /** Names the events of one gap, if there is one that is known not to be due to retention. */
+    Optional<String> describeGap() {
+        if (!files.hasGaps()) {
+            return Optional.empty();
+        }
+        return IntStream.range(0, requiredIndexes.length)
+                .filter(origin -> !files.getLog(origin).isStartUnknown())
+                .boxed()
+                .flatMap(origin -> files.getLog(origin).getGaps().stream()
+                        .map(gap -> "events " + gap.getFirstIndex() + " to "
+                                + gap.last().index() + " of "
+                                + ShardHistory.formatDirectory(replica.getGroup(), origin)))
+                .findFirst();
     }
 
     void requirePositions(List<IndexAndHash> positions) {
@@ -109,15 +137,14 @@ final class ReplicaHistory {
     }
 
     void onData(HistoryData data) {
+        if (isOpen(data.origin())) {
+            files.getLog(data.origin()).getGaps().forEach(gap -> fillGap(gap, data));
+        }
         if (isExpected(data.origin(), data.events().getLast().getIndex())) {
             OriginLog log = files.getLog(data.origin());
             for (HistoryEvent event : data.events()) {
                 if (event.getIndex() == log.getLastIndex() + 1) {
-                    verifyHash(
-                            data.origin(),
-                            event,
-                            RunningHash.extend(
-                                    log.getRunningHash(), event.getBuffer(), event.getOffset(), event.getLength()));
+                    verifySuccessor(data.origin(), log.getRunningHash(), event);
                     log.append(event);
                 }
             }
@@ -130,54 +157,108 @@ final class ReplicaHistory {
         if (isExpected(expired.origin(), expired.start().index())) {
             files.getLog(expired.origin()).skipTo(expired.start());
             onProgress();
+        } else if (isOpen(expired.origin())) {
+            OriginLog log = files.getLog(expired.origin());
+            for (HistoryGap gap : log.getGaps()) {
+                if (gap.getFirstIndex() <= expired.start().index()) {
+                    log.skipTo(expired.start().index() < gap.last().index() ? expired.start() : gap.last());
+                    fetcher.onProgress();
+                }
+            }
+        }
+    }
+
+    void onMissing(int senderId, HistoryMissing missing) {
+        if (isOpen(missing.origin())) {
+            fetcher.onMissing(senderId, missing);
+            resolveUnknownStart(missing.origin());
         }
     }
 
     long poll(long nowNanos) {
+        if (!started) {
+            started = true;
+            files.resumeArchiving();
+        }
         if (!complete) {
             updateCompleteness();
         }
-        if (complete || pendingOpenCount > 0 || findIncompleteOrigin() < 0) {
+        if (pendingOpenCount > 0 || (!files.hasGaps() && (complete || !hasShortLog()))) {
             return Loop.NO_DEADLINE;
         }
-        if (files.isBacklogged()) {
+        if (files.isBacklogged() || files.isRepairBacklogged()) {
             return nowNanos + BACKLOG_RETRY_NANOS;
         }
-        if (nowNanos >= requestDeadlineNanos) {
-            requestMissingEvents();
-            requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
+        if (nowNanos >= fetcher.getDeadlineNanos()) {
+            IntStream.range(0, requiredIndexes.length).forEach(this::resolveUnknownStart);
+            fetcher.sendRequest(listRequests(), nowNanos);
         }
-        return requestDeadlineNanos;
+        return fetcher.getDeadlineNanos();
+    }
+
+    private boolean isOpen(int origin) {
+        return pendingOpenCount == 0 && hasOrigin(origin);
     }
 
     private boolean isExpected(int origin, long lastIndex) {
-        return !complete
-                && pendingOpenCount == 0
-                && hasOrigin(origin)
-                && lastIndex > files.getLog(origin).getLastIndex();
+        return !complete && isOpen(origin) && lastIndex > files.getLog(origin).getLastIndex();
     }
 
     private void onProgress() {
         hasUnsyncedFetches = true;
-        awaitingAnswer = false;
-        requestDeadlineNanos = 0;
+        fetcher.onProgress();
     }
 
-    private void requestMissingEvents() {
-        List<Integer> peerIds = replica.getPeerIds();
-        if (peerIds.isEmpty()) {
-            return;
+    private void fillGap(HistoryGap gap, HistoryData data) {
+        EventBatch block = new EventBatch();
+        long runningHash = gap.previous().runningHash();
+        for (HistoryEvent event : data.events()) {
+            if (event.getIndex() == gap.getFirstIndex() + block.getEventCount()
+                    && event.getIndex() <= gap.last().index()) {
+                verifySuccessor(data.origin(), runningHash, event);
+                if (event.getIndex() == gap.last().index()) {
+                    verifyHash(data.origin(), event, gap.last().runningHash());
+                }
+                runningHash = event.getRunningHash();
+                block.add(event);
+            }
         }
-        peerIndex = (awaitingAnswer ? peerIndex + 1 : peerIndex) % peerIds.size();
-        awaitingAnswer = true;
-        int origin = findIncompleteOrigin();
-        replica.sendTransferMessage(
-                peerIds.get(peerIndex),
-                new HistoryRequest(origin, files.getLog(origin).getLastIndex() + 1));
+        if (block.getEventCount() > 0) {
+            files.getLog(data.origin()).fillGap(gap, block);
+            replica.incrementCounter("history_pages_fetched");
+            fetcher.onProgress();
+        }
+    }
+
+    /** Takes a log's first events for expired if no file says otherwise and no member stores them. */
+    private void resolveUnknownStart(int origin) {
+        OriginLog log = files.getLog(origin);
+        if (log.isStartUnknown()) {
+            fetcher.findOldestStoredPosition(origin, log.getGaps().getFirst().last())
+                    .ifPresent(position -> {
+                        log.skipTo(position);
+                        fetcher.onProgress();
+                    });
+        }
+    }
+
+    /** Returns a request for each range of missing events. */
+    private List<HistoryRequest> listRequests() {
+        List<HistoryRequest> requests = new ArrayList<>();
+        for (int origin = 0; origin < requiredIndexes.length; origin++) {
+            OriginLog log = files.getLog(origin);
+            if (log.getLastIndex() < requiredIndexes[origin]) {
+                requests.add(new HistoryRequest(origin, log.getLastIndex() + 1));
+            }
+            for (HistoryGap gap : log.getGaps()) {
+                requests.add(new HistoryRequest(origin, gap.getFirstIndex()));
+            }
+        }
+        return requests;
     }
 
     private void updateCompleteness() {
-        boolean hasAllEvents = pendingOpenCount == 0 && findIncompleteOrigin() < 0;
+        boolean hasAllEvents = pendingOpenCount == 0 && !hasShortLog();
         if (hasAllEvents && hasUnsyncedFetches) {
             // The command log cannot reproduce fetched events, so they count as a copy only once they are durable.
             hasUnsyncedFetches = false;
@@ -190,13 +271,20 @@ final class ReplicaHistory {
         complete = hasAllEvents && pendingSyncCount == 0;
     }
 
-    private int findIncompleteOrigin() {
+    private boolean hasShortLog() {
         for (int origin = 0; origin < requiredIndexes.length; origin++) {
             if (files.getLog(origin).getLastIndex() < requiredIndexes[origin]) {
-                return origin;
+                return true;
             }
         }
-        return -1;
+        return false;
+    }
+
+    private void verifySuccessor(int origin, long previousHash, HistoryEvent event) {
+        verifyHash(
+                origin,
+                event,
+                RunningHash.extend(previousHash, event.getBuffer(), event.getOffset(), event.getLength()));
     }
 
     private void verifyHash(int origin, HistoryEvent event, long storedHash) {
@@ -209,11 +297,7 @@ final class ReplicaHistory {
 
     private void onDamage() {
         replica.incrementCounter("history_damaged");
-        List<IndexAndHash> positions = IntStream.range(0, requiredIndexes.length)
-                .mapToObj(files::getLog)
-                .map(log -> new IndexAndHash(log.getLastIndex(), log.getRunningHash()))
-                .toList();
-        reopenFiles(() -> openFiles(positions));
+        replica.requestPoll();
     }
 
     private void reopenFiles(BackgroundExecutor.Task<ShardHistory> open) {
@@ -230,6 +314,14 @@ final class ReplicaHistory {
     }
 
     private ShardHistory openFiles(List<IndexAndHash> positions) throws IOException {
-        return ShardHistory.open(fileSystem, executor, settings, replica.getGroup(), positions, this::onDamage);
+        List<IndexAndHash> endPositions = new ArrayList<>(positions);
+        for (int origin = 0; origin < positions.size(); origin++) {
+            // The snapshot for which the events were synced is missing, so the command log may not reproduce them.
+            if (positions.get(origin).index() == 0 && ShardHistory.wasSynced(fileSystem, replica.getGroup(), origin)) {
+                endPositions.set(origin, IndexAndHash.UNKNOWN);
+            }
+        }
+        return ShardHistory.open(
+                fileSystem, executor, archive, settings, replica.getGroup(), endPositions, this::onDamage);
     }
 }

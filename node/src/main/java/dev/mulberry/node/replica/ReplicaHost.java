@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
+import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.wal.WalAppender;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -51,6 +52,7 @@ public final class ReplicaHost implements Loop {
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
     private final Pipeline pipeline;
     private final TransferThrottle transferThrottle;
+    private final HistoryArchive archive;
     private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
@@ -68,6 +70,7 @@ public final class ReplicaHost implements Loop {
         this.statuses = statuses;
         this.pipeline = new Pipeline(replicas, node, loop);
         this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
+        this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
         storage.registerHost(this);
     }
 
@@ -145,6 +148,10 @@ public final class ReplicaHost implements Loop {
 
     TransferThrottle getTransferThrottle() {
         return transferThrottle;
+    }
+
+    HistoryArchive getArchive() {
+        return archive;
     }
 
     Pipeline getPipeline() {

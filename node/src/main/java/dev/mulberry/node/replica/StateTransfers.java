@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
@@ -50,6 +51,7 @@ final class StateTransfers {
             case HistoryRequest request -> server.onHistoryRequest(senderId, request);
             case HistoryData data -> history.onData(data);
             case HistoryExpired expired -> history.onExpired(expired);
+            case HistoryMissing missing -> history.onMissing(senderId, missing);
             case SnapshotOffer _, SnapshotData _ -> {
                 if (fetcher != null) {
                     fetcher.onMessage(senderId, message, nowNanos);

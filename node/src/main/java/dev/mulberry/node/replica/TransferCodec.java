@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
+import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
@@ -10,6 +11,8 @@ import dev.mulberry.node.replica.codec.HistoryDataDecoder;
 import dev.mulberry.node.replica.codec.HistoryDataEncoder;
 import dev.mulberry.node.replica.codec.HistoryExpiredDecoder;
 import dev.mulberry.node.replica.codec.HistoryExpiredEncoder;
+import dev.mulberry.node.replica.codec.HistoryMissingDecoder;
+import dev.mulberry.node.replica.codec.HistoryMissingEncoder;
 import dev.mulberry.node.replica.codec.HistoryRequestDecoder;
 import dev.mulberry.node.replica.codec.HistoryRequestEncoder;
 import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
@@ -72,6 +75,13 @@ final class TransferCodec {
                         .startIndex(start.index())
                         .runningHash(start.runningHash())
                         .limit();
+            case HistoryMissing(int origin, IndexAndHash firstStored) ->
+                new HistoryMissingEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) origin)
+                        .firstStoredIndex(firstStored.index())
+                        .runningHash(firstStored.runningHash())
+                        .limit();
         };
     }
 
@@ -123,6 +133,11 @@ final class TransferCodec {
                 var decoder = new HistoryExpiredDecoder().wrapAndApplyHeader(message, 0, header);
                 yield new HistoryExpired(
                         decoder.origin(), new IndexAndHash(decoder.startIndex(), decoder.runningHash()));
+            }
+            case HistoryMissingDecoder.TEMPLATE_ID -> {
+                var decoder = new HistoryMissingDecoder().wrapAndApplyHeader(message, 0, header);
+                yield new HistoryMissing(
+                        decoder.origin(), new IndexAndHash(decoder.firstStoredIndex(), decoder.runningHash()));
             }
             default -> null;
         };

@@ -25,4 +25,10 @@ sealed interface TransferMessage {
 
     /** Says that retention has archived the events up to {@code start}. */
     record HistoryExpired(int origin, IndexAndHash start) implements TransferMessage {}
+
+    /**
+     * Says that the sender lacks the events up to {@code firstStored} and has no record that they have expired. The position is
+     * {@link IndexAndHash#UNKNOWN} if it stores no event.
+     */
+    record HistoryMissing(int origin, IndexAndHash firstStored) implements TransferMessage {}
 }

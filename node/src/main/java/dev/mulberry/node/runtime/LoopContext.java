@@ -20,6 +20,11 @@ public interface LoopContext {
     /** Returns the executor for tasks that can take seconds, which would delay the short ones. */
     BackgroundExecutor getSnapshotExecutor();
 
+    /** Returns the executor for accesses to the archive, which may block without limit. */
+    default BackgroundExecutor getArchiveExecutor() {
+        return getSnapshotExecutor();
+    }
+
     /** Returns the executor on which followers apply their entries. */
     default BackgroundExecutor getApplyExecutor() {
         return getBackgroundExecutor();

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.history.HistorySettings;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
@@ -22,9 +23,11 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     protected InMemoryLeader(int site, int shardId, int bufferScale) {
         engine = new ShardEngine(EngineSettings.createDefault(site, 3), this);
         try {
+            MemoryFileSystem disk = new MemoryFileSystem();
             history = ShardHistory.open(
-                    new MemoryFileSystem(),
+                    disk,
                     executor,
+                    new HistoryArchive(disk, executor),
                     HistorySettings.DEFAULT.scaleDown(bufferScale),
                     shardId,
                     Collections.nCopies(3, IndexAndHash.START),

@@ -75,6 +75,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final BackgroundQueue backgroundQueue;
     private final BackgroundQueue snapshotQueue;
     private final BackgroundQueue applyQueue;
+    private final BackgroundQueue archiveQueue;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final LoopTimings timings = new LoopTimings();
@@ -124,6 +125,7 @@ public final class LoopThread implements LoopContext, Transport {
         applyQueue = backgroundApply && role == LoopRole.SHARD ? startQueue.apply("-apply") : backgroundQueue;
         sender = role == LoopRole.GATEWAY ? new SenderThread(name.replace("gateway", "sender")) : null;
         snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
+        archiveQueue = role == LoopRole.SHARD ? startQueue.apply("-archive") : backgroundQueue;
     }
 
     @Override
@@ -149,6 +151,11 @@ public final class LoopThread implements LoopContext, Transport {
     @Override
     public BackgroundExecutor getSnapshotExecutor() {
         return snapshotQueue;
+    }
+
+    @Override
+    public BackgroundExecutor getArchiveExecutor() {
+        return archiveQueue;
     }
 
     @Override
@@ -315,6 +322,7 @@ public final class LoopThread implements LoopContext, Transport {
         backgroundQueue.close();
         snapshotQueue.close();
         applyQueue.close();
+        archiveQueue.close();
     }
 
     private boolean sendLocally(int source, int destination, DirectBuffer buffer, int offset, int length) {

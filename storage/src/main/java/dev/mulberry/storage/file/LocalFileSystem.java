@@ -30,7 +30,7 @@ public final class LocalFileSystem implements FileSystem {
     /** Uses {@code root} as the data directory, creating it if necessary. */
     public LocalFileSystem(Path root) throws IOException {
         this.root = root.toAbsolutePath();
-        durableDirectories.add(DurableFiles.createDirectories(this.root));
+        DurableFiles.createDirectories(this.root);
     }
 
     @Override
@@ -109,9 +109,12 @@ public final class LocalFileSystem implements FileSystem {
         return BLOCK_BYTES;
     }
 
-    /** A directory that exists may still be unsynced, if its creator is another thread or a process that was killed. */
+    /**
+     * A directory that exists may still be unsynced, if its creator is another thread or a process that was killed. One that was
+     * synced may have been removed by the operator.
+     */
     private void createDirectory(Path directory) throws IOException {
-        if (!durableDirectories.contains(directory)) {
+        if (!directory.equals(root) && !(durableDirectories.contains(directory) && Files.isDirectory(directory))) {
             createDirectory(getDirectory(directory));
             syncDirectoryEntry(Files.createDirectories(directory));
             durableDirectories.add(directory);

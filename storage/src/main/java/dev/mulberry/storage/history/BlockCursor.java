@@ -13,8 +13,14 @@ final class BlockCursor implements Closeable {
     private long fileOffset;
 
     BlockCursor(StorageFile file, Segment segment) {
+        this(file, segment.previous(), 0);
+    }
+
+    /** Starts at the block at {@code fileOffset}, which follows {@code position}. */
+    BlockCursor(StorageFile file, IndexAndHash position, long fileOffset) {
         this.file = file;
-        position = segment.previous();
+        this.position = position;
+        this.fileOffset = fileOffset;
     }
 
     /** Returns the log's position before the current block. */

@@ -1,9 +1,11 @@
 package dev.mulberry.storage.history;
 
+import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FormatHeader;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a stored block, which a key filter and the body follow.
@@ -30,8 +32,20 @@ record BlockHeader(
     static final int NOT_COMPRESSED = 0;
 
     static BlockHeader readFrom(StorageFile file, long position) throws IOException {
-        ByteBuffer format2Fields = FORMAT_2.decodeFields(file.readExactly(position, SIZE_BYTES), 0, SIZE_BYTES);
-        ByteBuffer fields = format2Fields != null ? format2Fields : FORMAT_1.readFields(file, position);
+        BlockHeader header = decode(file.readExactly(position, SIZE_BYTES), 0);
+        if (header == null) {
+            throw new CorruptDataException("history block header at position " + position + " is damaged");
+        }
+        return header;
+    }
+
+    /** Returns the intact header at {@code offset}, or null. */
+    static @Nullable BlockHeader decode(byte[] bytes, int offset) throws IOException {
+        ByteBuffer format2Fields = FORMAT_2.decodeFields(bytes, offset, bytes.length);
+        ByteBuffer fields = format2Fields != null ? format2Fields : FORMAT_1.decodeFields(bytes, offset, bytes.length);
+        if (fields == null) {
+            return null;
+        }
         return new BlockHeader(
                 format2Fields == null,
                 IndexAndHash.decode(fields),

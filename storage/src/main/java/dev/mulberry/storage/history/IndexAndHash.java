@@ -8,6 +8,9 @@ public record IndexAndHash(long index, long runningHash) {
     /** The position before the first event, which has index 1. */
     public static final IndexAndHash START = new IndexAndHash(0, RunningHash.INITIAL);
 
+    /** A position after every event, for a log whose end is not known. */
+    public static final IndexAndHash UNKNOWN = new IndexAndHash(Long.MAX_VALUE, 0);
+
     static final int SIZE_BYTES = 2 * Long.BYTES;
 
     static IndexAndHash decode(ByteBuffer fields) {

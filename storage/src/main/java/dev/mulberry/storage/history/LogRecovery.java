@@ -1,131 +1,127 @@
 package dev.mulberry.storage.history;
 
-import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.StorageFile;
+import dev.mulberry.storage.history.SegmentVerifier.Prefix;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
- * Cuts an origin log's files back to a snapshot's position, or to the last intact block before it.
+ * Cuts an origin log's files back to a snapshot's position, and finds the gaps before it.
  *
  * <p>Events after the position may be torn, and replaying the command log produces them again. A crash at any step of
  * recovery leaves every intact event up to the position on disk.
  */
 final class LogRecovery {
-    /** The intact prefix of a segment: whole blocks up to {@code position}, then the events of a partial block. */
-    private record Prefix(int segmentIndex, long fileBytes, IndexAndHash position, EventBatch partialBlock) {
-        long getLastIndex() {
-            return position.index() + partialBlock.getEventCount();
-        }
-    }
+    /** Where the log ends, and whether a block may be appended to the file of its last segment. */
+    record Result(IndexAndHash end, List<HistoryGap> gaps, boolean isLastSegmentAppendable) {}
 
     private final SegmentDirectory directory;
     private final HistorySettings settings;
     private final List<Segment> segments;
-    private final HistoryEvent event = new HistoryEvent();
+    private final SegmentVerifier verifier;
+    private final List<HistoryGap> gaps = new ArrayList<>();
 
     LogRecovery(SegmentDirectory directory, HistorySettings settings) {
         this.settings = settings;
         this.directory = directory;
         segments = directory.getSegments();
+        verifier = new SegmentVerifier(directory, settings.packer());
     }
 
-    /** Returns the position at which the log now ends: {@code expected}, or an earlier one. */
-    IndexAndHash recoverLog(IndexAndHash expected) throws IOException {
-        while (!segments.isEmpty() && segments.getLast().previous().index() > expected.index()) {
-            directory.deleteLastSegment();
-        }
-        IndexAndHash end = IndexAndHash.START;
-        if (!segments.isEmpty()) {
-            long budgetBytes = directory.hasDamageMarker() ? Long.MAX_VALUE : settings.verifiedBytes();
-            Prefix prefix = findIntactPrefix(expected.index(), budgetBytes);
-            if (prefix.getLastIndex() < expected.index()) {
-                quarantineSuffix(prefix);
+    /** The log then ends at {@code expected}, unless that is {@link IndexAndHash#UNKNOWN} or the files are another log's. */
+    Result recoverLog(IndexAndHash expected) throws IOException {
+        removeSegmentsOutside(expected);
+        IndexAndHash start = directory.getStartPosition();
+        if (segments.isEmpty()) {
+            IndexAndHash end = expected.equals(IndexAndHash.UNKNOWN) ? start : expected;
+            if (end.index() > start.index()) {
+                directory.recordStartPosition(start);
+                gaps.add(new HistoryGap(start, end));
             }
-            end = truncateLog(prefix);
+            return new Result(end, gaps, false);
         }
-        if (end.index() == expected.index() && !end.equals(expected)) {
-            // The files belong to another log, so no prefix of them can be trusted.
-            while (!segments.isEmpty()) {
-                directory.quarantineLastSegment();
-            }
-            end = IndexAndHash.START;
+        if (segments.getFirst().previous().index() > start.index()) {
+            gaps.add(new HistoryGap(start, segments.getFirst().previous()));
+        } else if (expected.index() > 0) {
+            directory.recordStartPosition(start);
         }
-        directory.deleteDamageMarker();
-        return end;
-    }
-
-    /** Verifies segments from the newest backwards, and returns the prefix that ends at the earliest damage found. */
-    private Prefix findIntactPrefix(long lastIndex, long budgetBytes) throws IOException {
-        Prefix shortest = verifySegment(segments.size() - 1, lastIndex);
-        long verifiedBytes = shortest.fileBytes;
-        for (int i = segments.size() - 2; i >= 0 && verifiedBytes < budgetBytes; i--) {
-            long segmentLastIndex = segments.get(i + 1).previous().index();
-            Prefix prefix = verifySegment(i, segmentLastIndex);
-            verifiedBytes += prefix.fileBytes;
-            if (prefix.getLastIndex() < segmentLastIndex) {
-                shortest = prefix;
-            }
-        }
-        return shortest;
-    }
-
-    private Prefix verifySegment(int segmentIndex, long lastIndex) throws IOException {
-        try (BlockCursor cursor = directory.openCursor(segments.get(segmentIndex))) {
-            EventBatch partialBlock;
-            try {
-                partialBlock = advanceCursor(cursor, lastIndex);
-            } catch (CorruptDataException e) {
-                partialBlock = new EventBatch();
-            }
-            return new Prefix(segmentIndex, cursor.getFileOffset(), cursor.getPosition(), partialBlock);
-        }
-    }
-
-    /** Advances over the blocks up to {@code lastIndex}, and returns the start of a block that extends beyond it. */
-    private EventBatch advanceCursor(BlockCursor cursor, long lastIndex) throws IOException {
-        EventBatch partialBlock = new EventBatch();
-        while (cursor.getPosition().index() + partialBlock.getEventCount() < lastIndex) {
-            BlockHeader header = cursor.readHeader();
-            cursor.verifyBlock(header);
-            if (header.last().index() <= lastIndex) {
-                cursor.advance(header);
-            } else {
-                EventBatch block = cursor.readEvents(header, settings.packer());
-                for (int row = 0; row < lastIndex - header.previous().index(); row++) {
-                    partialBlock.add(block.getEvent(row, event));
-                }
-            }
-        }
-        return partialBlock;
-    }
-
-    private void quarantineSuffix(Prefix prefix) throws IOException {
-        while (segments.size() > prefix.segmentIndex + 1) {
-            directory.quarantineLastSegment();
-        }
-        directory.copyLastSegmentToQuarantine();
-    }
-
-    private IndexAndHash truncateLog(Prefix prefix) throws IOException {
-        EventBatch partialBlock = prefix.partialBlock;
-        try (StorageFile file = directory.openLastSegment()) {
-            if (partialBlock.getEventCount() == 0) {
-                file.truncate(prefix.fileBytes);
-            }
+        try (StorageFile file = directory.openSegment(segments.getLast())) {
             file.sync();
         }
-        if (partialBlock.getEventCount() == 0) {
-            return prefix.position;
+        Prefix prefix = verifier.readPrefix(segments.getLast(), expected.index());
+        verifyOlderSegments(
+                directory.hasDamageMarker() ? Long.MAX_VALUE : settings.verifiedBytes() - prefix.fileBytes());
+        return prefix.getLastIndex() < expected.index() ? recoverShortLog(expected) : cutLog(prefix, expected);
+    }
+
+    private void removeSegmentsOutside(IndexAndHash expected) throws IOException {
+        long startIndex = directory.getStartPosition().index();
+        while (!segments.isEmpty() && segments.getFirst().previous().index() < startIndex) {
+            long lastIndex = segments.size() > 1 ? segments.get(1).previous().index() : startIndex;
+            directory.expireFirstSegment(
+                    verifier.readPrefix(segments.getFirst(), lastIndex).getLastIndex());
         }
-        // Rewriting the block in place could tear it. A new segment that starts with it hides the old copy instead.
-        Segment segment = prefix.fileBytes == 0
-                ? segments.getLast()
-                : new Segment(prefix.position, partialBlock.getEvent(0, event).getTimestamp());
-        DirectBuffer stored = BlockCodec.encodeBlock(prefix.position, partialBlock, settings);
-        directory.installSegment(segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
-        return partialBlock.getLastPosition();
+        while (!segments.isEmpty() && segments.getLast().previous().index() > expected.index()) {
+            directory.deleteSegment(segments.getLast());
+        }
+        if (startIndex > expected.index()) {
+            directory.recordStartPosition(expected);
+        }
+    }
+
+    /** Verifies the segments before the last one, newest first. */
+    private void verifyOlderSegments(long budgetBytes) throws IOException {
+        long verifiedBytes = 0;
+        List<Segment> original = List.copyOf(segments);
+        for (int i = original.size() - 2; i >= 0 && verifiedBytes < budgetBytes; i--) {
+            IndexAndHash end = original.get(i + 1).previous();
+            Prefix prefix = verifier.readPrefix(original.get(i), end.index());
+            verifiedBytes += prefix.fileBytes();
+            if (prefix.getLastIndex() < end.index()) {
+                gaps.addAll(verifier.isolateDamage(original.get(i), end));
+            }
+        }
+    }
+
+    private Result recoverShortLog(IndexAndHash expected) throws IOException {
+        gaps.addAll(verifier.isolateDamage(segments.getLast(), expected));
+        if (expected.equals(IndexAndHash.UNKNOWN)) {
+            return new Result(gaps.removeLast().previous(), gaps, false);
+        }
+        return gaps.getLast().last().equals(expected)
+                ? new Result(expected, gaps, false)
+                : cutLog(verifier.readPrefix(segments.getLast(), expected.index()), expected);
+    }
+
+    private Result cutLog(Prefix prefix, IndexAndHash expected) throws IOException {
+        EventBatch partialBlock = prefix.partialBlock();
+        boolean endsWithBlock = partialBlock.getEventCount() == 0;
+        if (!expected.equals(endsWithBlock ? prefix.position() : partialBlock.getLastPosition())) {
+            // The files belong to another log, so no prefix of them can be trusted.
+            while (!segments.isEmpty()) {
+                directory.quarantineSegment(segments.getFirst());
+            }
+            directory.recordStartPosition(IndexAndHash.START);
+            return new Result(IndexAndHash.START, List.of(), false);
+        }
+        if (endsWithBlock) {
+            try (StorageFile file = directory.openSegment(segments.getLast())) {
+                file.truncate(prefix.fileBytes());
+                file.sync();
+            }
+        } else {
+            // Rewriting the block in place could tear it. A new segment that starts with it hides the old copy instead.
+            Segment segment = prefix.fileBytes() == 0
+                    ? segments.getLast()
+                    : new Segment(
+                            prefix.position(),
+                            partialBlock.getEvent(0, new HistoryEvent()).getTimestamp());
+            DirectBuffer stored = BlockCodec.encodeBlock(prefix.position(), partialBlock, settings);
+            directory.installSegment(segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
+        }
+        return new Result(expected, gaps, true);
     }
 }

@@ -12,9 +12,12 @@ import java.util.function.Consumer;
  * <p>Events are appended to the <em>tail</em>, a few blocks in memory that also serve reads of recent events. A full
  * block is sealed and lent to a background task that compresses and writes it. The loop reuses a block only after that
  * task has completed. A background read therefore finds on disk every block that has left the tail.
+ *
+ * <p>Events whose files are damaged or missing form {@linkplain #getGaps gaps}. All other events stay readable, and appends continue.
  */
 public final class OriginLog {
     private static final int MAX_UNWRITTEN_BLOCK_COUNT = 64;
+    private static final int MAX_PENDING_REPAIR_COUNT = 8;
 
     /** Oldest first. The last block is open; the {@link #unwrittenBlockCount} before it are being written. */
     private final List<EventBatch> tail = new ArrayList<>();
@@ -23,7 +26,15 @@ public final class OriginLog {
     private final StoredLog storedLog;
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
+    private final HistoryArchive archive;
+    private final BlockScanner archiveScanner;
     private final Runnable damageListener;
+
+    /** The gaps of {@link #storedLog} as they will be once the submitted tasks have run. */
+    private final GapList gaps = new GapList();
+
+    private boolean isStartUnknown;
+    private int pendingRepairCount;
     private EventBatch openBlock;
     private IndexAndHash startPosition;
     private long lastIndex;
@@ -33,11 +44,20 @@ public final class OriginLog {
     /** Background reads check it too, because one can run after the task that deletes the files. */
     private volatile boolean isClosed;
 
-    OriginLog(StoredLog storedLog, BackgroundExecutor executor, HistorySettings settings, Runnable damageListener) {
+    OriginLog(
+            StoredLog storedLog,
+            BackgroundExecutor executor,
+            HistoryArchive archive,
+            HistorySettings settings,
+            Runnable damageListener) {
         this.storedLog = storedLog;
         this.executor = executor;
         this.settings = settings;
         this.damageListener = damageListener;
+        this.archive = archive;
+        archiveScanner = new BlockScanner(settings.packer());
+        gaps.addAll(storedLog.getGaps());
+        isStartUnknown = !storedLog.isStartRecorded() && gaps.containsIndex(1);
         startPosition = storedLog.getStartPosition();
         resetTail(storedLog.getLastPosition());
     }
@@ -53,6 +73,31 @@ public final class OriginLog {
 
     public long getRunningHash() {
         return runningHash;
+    }
+
+    /** Returns the ranges of events that must be fetched from a peer and passed to {@link #fillGap}, oldest first. */
+    public List<HistoryGap> getGaps() {
+        return gaps.toList();
+    }
+
+    /**
+     * Returns whether the log lacks its first events and no file says whether they have expired, as in the data of releases up
+     * to 0.5.0. They count as a gap until {@link #fillGap} or {@link #skipTo} decides.
+     */
+    public boolean isStartUnknown() {
+        return isStartUnknown;
+    }
+
+    /** Durably stores {@code block}, which holds the first events of {@code gap} and which the caller must not change. */
+    public void fillGap(HistoryGap gap, EventBatch block) {
+        if (block.getFirstIndex() != gap.getFirstIndex()
+                || !gap.contains(block.getLastPosition().index())) {
+            throw new IllegalArgumentException("block at index " + block.getFirstIndex() + " is no prefix of " + gap);
+        }
+        gaps.removeRange(gap.previous(), block.getLastPosition());
+        isStartUnknown &= gaps.containsIndex(1);
+        pendingRepairCount++;
+        executor.execute(() -> storedLog.fillGap(gap.previous(), block), () -> pendingRepairCount--);
     }
 
     /** Copies the next event into the log. In steady state it allocates only the task that writes a full block. */
@@ -95,12 +140,14 @@ public final class OriginLog {
                     () -> {
                         if (isClosed) {
                             page.setStatus(HistoryPage.Status.UNAVAILABLE);
-                        } else {
-                            storedLog.fillPage(page);
+                            return List.<HistoryGap>of();
                         }
-                        return page;
+                        return storedLog.fillPage(page);
                     },
-                    filled -> completeStoredRead(filled, callback));
+                    newGaps -> {
+                        addGaps(newGaps);
+                        callback.accept(page);
+                    });
             return;
         }
         executor.submitRead(() -> page, callback);
@@ -109,7 +156,7 @@ public final class OriginLog {
     /** Reads one page of events that retention has moved to the archive, as far as their files are still there. */
     public void readArchived(HistoryQuery query, Consumer<HistoryPage> callback) {
         HistoryPage page = new HistoryPage(query);
-        executor.execute(() -> storedLog.fillPageFromArchive(page), () -> callback.accept(page));
+        archive.fillPage(storedLog.getName(), archiveScanner, page, () -> callback.accept(page));
     }
 
     /** Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here. */
@@ -129,15 +176,23 @@ public final class OriginLog {
                                 : OptionalLong.of(page.getEvent(0).getRunningHash())));
     }
 
-    /** Archives all events and continues after {@code position}, when peers no longer retain the events in between. */
+    /**
+     * Archives the events through {@code position}, when peers no longer retain those that this log lacks. The position is in a
+     * gap or after the last event.
+     */
     public void skipTo(IndexAndHash position) {
-        if (position.index() <= lastIndex) {
-            throw new IllegalArgumentException(position + " is not after lastIndex " + lastIndex);
+        if (position.index() > lastIndex) {
+            sealBlock();
+            resetTail(position);
+        } else if (!gaps.containsIndex(position.index())) {
+            throw new IllegalArgumentException(position + " is neither in a gap nor after lastIndex " + lastIndex);
         }
-        sealBlock();
-        startPosition = position;
-        resetTail(position);
-        executor.execute(() -> storedLog.restartAt(position), () -> {});
+        advanceStart(position);
+        pendingRepairCount++;
+        executor.execute(() -> storedLog.expireThrough(position), () -> {
+            pendingRepairCount--;
+            moveExpiredSegments();
+        });
     }
 
     /**
@@ -145,11 +200,26 @@ public final class OriginLog {
      * limits. {@code maxIndex} must not exceed the position of the latest durable snapshot.
      */
     public void archive(long maxIndex, long maxTimestamp) {
-        executor.submit(() -> storedLog.archiveSegments(maxIndex, maxTimestamp), position -> {
+        executor.submit(() -> storedLog.expireSegments(maxIndex, maxTimestamp), position -> {
             if (position.index() > startPosition.index()) {
-                startPosition = position;
+                advanceStart(position);
+                moveExpiredSegments();
             }
         });
+    }
+
+    void moveExpiredSegments() {
+        if (startPosition.index() > 0) {
+            archive.moveExpiredSegments(storedLog.getName());
+        }
+    }
+
+    boolean hasGaps() {
+        return !gaps.isEmpty() || pendingRepairCount > 0;
+    }
+
+    boolean isRepairBacklogged() {
+        return pendingRepairCount >= MAX_PENDING_REPAIR_COUNT;
     }
 
     boolean isBacklogged() {
@@ -158,16 +228,24 @@ public final class OriginLog {
 
     void sync(Runnable callback) {
         sealBlock();
-        executor.execute(storedLog::syncBlocks, callback);
+        executor.execute(storedLog::syncForSnapshot, callback);
     }
 
     void markClosed() {
         isClosed = true;
     }
 
-    private void completeStoredRead(HistoryPage page, Consumer<HistoryPage> callback) {
-        callback.accept(page);
-        if (page.getStatus() == HistoryPage.Status.UNAVAILABLE && !isClosed) {
+    private void advanceStart(IndexAndHash position) {
+        startPosition = position;
+        isStartUnknown = false;
+        gaps.removeRange(IndexAndHash.START, position);
+    }
+
+    private void addGaps(List<HistoryGap> newGaps) {
+        if (!newGaps.isEmpty() && !isClosed) {
+            gaps.addAll(newGaps);
+            // The read may have overtaken a task that expires the events.
+            gaps.removeRange(IndexAndHash.START, startPosition);
             damageListener.run();
         }
     }

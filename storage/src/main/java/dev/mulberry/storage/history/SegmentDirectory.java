@@ -1,128 +1,139 @@
 package dev.mulberry.storage.history;
 
+import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.FormatHeader;
+import dev.mulberry.storage.Quarantine;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The segment files of one origin log, oldest first. Each change to the set is durable when its method returns. */
 final class SegmentDirectory {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDirectory.class);
-
     /** Its presence makes the next start verify the whole log. */
     private static final String DAMAGE_MARKER = "/damaged";
+
+    /** Holds the position through which events have expired, which tells retention from a missing file. */
+    private static final String START_FILE = "/start";
+
+    private static final FormatHeader START_FORMAT =
+            new FormatHeader("history start", 0x5453484D, 1, IndexAndHash.SIZE_BYTES);
 
     private final List<Segment> segments;
     private final FileSystem fileSystem;
     private final String logName;
     private final String directory;
+    private @Nullable IndexAndHash recordedStart;
 
     SegmentDirectory(FileSystem fileSystem, int shardId, int origin) throws IOException {
         this.fileSystem = fileSystem;
         logName = formatLogName(shardId, origin);
         directory = ShardHistory.formatDirectory(shardId, origin);
-        segments = parseFileNames(directory, Segment::parseFileName);
+        segments = fileSystem.listFiles(directory).stream()
+                .map(Segment::parseFileName)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(ArrayList::new));
+        recordedStart = readStartPosition();
     }
 
     static String formatLogName(int shardId, int origin) {
         return shardId + "-" + origin;
     }
 
+    /** Returns the directory, on the data volume, in which expired segments wait for the {@link HistoryArchive}. */
+    static String formatExpiredDirectory(String logName) {
+        return "history/" + logName + "/expired";
+    }
+
+    String getLogName() {
+        return logName;
+    }
+
     List<Segment> getSegments() {
         return segments;
+    }
+
+    /** Returns the paths of the log's files, in an order in which they can be removed. */
+    List<String> listPaths() {
+        return Stream.concat(
+                        Stream.of(directory + START_FILE, directory + DAMAGE_MARKER)
+                                .filter(fileSystem::exists),
+                        segments.reversed().stream().map(segment -> segment.formatPath(directory)))
+                .toList();
+    }
+
+    boolean isStartRecorded() {
+        return recordedStart != null;
+    }
+
+    IndexAndHash getStartPosition() {
+        return Objects.requireNonNullElse(recordedStart, IndexAndHash.START);
+    }
+
+    void recordStartPosition(IndexAndHash position) throws IOException {
+        if (!position.equals(recordedStart)) {
+            START_FORMAT.replaceFile(fileSystem, directory + START_FILE, fields -> {
+                position.encode(fields);
+                return fields;
+            });
+            recordedStart = position;
+        }
+    }
+
+    boolean hasFile(Segment segment) {
+        return fileSystem.exists(segment.formatPath(directory));
     }
 
     BlockCursor openCursor(Segment segment) throws IOException {
         return new BlockCursor(fileSystem.open(segment.formatPath(directory), OpenMode.READ), segment);
     }
 
-    /** Lists the archive anew, because the operator removes and restores its files. Those of two replicas may overlap. */
-    List<ArchivedSegment> listArchivedSegments() throws IOException {
-        return parseFileNames(getArchiveDirectory(), ArchivedSegment::parseFileName);
+    StorageFile openSegment(Segment segment) throws IOException {
+        return fileSystem.open(segment.formatPath(directory), OpenMode.PACED);
     }
 
-    BlockCursor openArchivedCursor(ArchivedSegment archived) throws IOException {
-        String path = getArchiveDirectory() + "/" + archived.fileName();
-        return new BlockCursor(fileSystem.open(path, OpenMode.READ), archived.segment());
-    }
-
-    StorageFile openLastSegment() throws IOException {
-        return fileSystem.open(segments.getLast().formatPath(directory), OpenMode.PACED);
-    }
-
-    /** Adds an empty segment, which {@link #openLastSegment} creates and that file's first sync makes durable. */
+    /** Adds an empty segment, which {@link #openSegment} creates and that file's first sync makes durable. */
     void startSegment(Segment segment) {
         segments.add(segment);
     }
 
-    /** Atomically adds a segment with {@code contents}, replacing the last one if that is the same segment. */
+    /** Atomically adds a segment with {@code contents}, or replaces the contents of that segment. */
     void installSegment(Segment segment, byte[] contents) throws IOException {
         String partialPath = directory + "/partial";
         writeFile(partialPath, contents);
         fileSystem.move(partialPath, segment.formatPath(directory));
-        if (!segments.getLast().equals(segment)) {
+        if (!segments.contains(segment)) {
             segments.add(segment);
+            segments.sort(Comparator.comparingLong(other -> other.previous().index()));
         }
     }
 
-    void deleteLastSegment() throws IOException {
-        fileSystem.delete(segments.removeLast().formatPath(directory));
+    void deleteSegment(Segment segment) throws IOException {
+        fileSystem.delete(segment.formatPath(directory));
+        segments.remove(segment);
     }
 
-    void deleteAllSegments() throws IOException {
-        while (!segments.isEmpty()) {
-            deleteLastSegment();
-        }
-    }
-
-    void archiveFirstSegment(long lastIndex) throws IOException {
-        Segment segment = segments.getFirst();
-        fileSystem.move(
-                segment.formatPath(directory),
-                getArchiveDirectory() + "/" + ArchivedSegment.formatFileName(segment, lastIndex));
-        segments.removeFirst();
-    }
-
-    /**
-     * Returns false, and keeps the segment, if the archive does not take it. The nodes of a site may share one archive
-     * volume, so its failure must not stop them.
-     */
-    boolean tryArchiveFirstSegment(long lastIndex) throws IOException {
-        try {
-            archiveFirstSegment(lastIndex);
-            return true;
-        } catch (IOException e) {
-            if (!fileSystem.exists(segments.getFirst().formatPath(directory))) {
-                throw e;
-            }
-            LOGGER.warn(
-                    "cannot write to {}, so expired segments stay in {} until the next snapshot: {}",
-                    getArchiveDirectory(),
-                    directory,
-                    e.toString());
-            return false;
+    /** Hands the first segment, which ends at {@code lastIndex}, to the archive. The recorded start must cover it. */
+    void expireFirstSegment(long lastIndex) throws IOException {
+        Segment segment = segments.removeFirst();
+        if (hasFile(segment)) {
+            fileSystem.move(
+                    segment.formatPath(directory),
+                    formatExpiredDirectory(logName) + "/" + ArchivedSegment.formatFileName(segment, lastIndex));
         }
     }
 
     /** Sets a segment aside instead of deleting it, in case no peer has an intact copy of its events. */
-    void quarantineLastSegment() throws IOException {
-        Segment segment = segments.removeLast();
-        fileSystem.move(segment.formatPath(directory), getQuarantinePath(segment));
-    }
-
-    /** Keeps a copy of the last segment before its end is cut off. */
-    void copyLastSegmentToQuarantine() throws IOException {
-        try (StorageFile file = openLastSegment()) {
-            writeFile(getQuarantinePath(segments.getLast()), file.readExactly(0, (int) file.getSizeBytes()));
-        }
+    void quarantineSegment(Segment segment) throws IOException {
+        Quarantine.moveFile(fileSystem, segment.formatPath(directory), segment.formatPath(logName));
+        segments.remove(segment);
     }
 
     boolean hasDamageMarker() {
@@ -137,19 +148,14 @@ final class SegmentDirectory {
         fileSystem.delete(directory + DAMAGE_MARKER);
     }
 
-    private <T> List<T> parseFileNames(String path, Function<String, @Nullable T> parser) throws IOException {
-        return fileSystem.listFiles(path).stream()
-                .map(parser)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(ArrayList::new));
-    }
-
-    private String getArchiveDirectory() {
-        return "archive/" + logName;
-    }
-
-    private String getQuarantinePath(Segment segment) {
-        return segment.formatPath("quarantine/" + logName);
+    private @Nullable IndexAndHash readStartPosition() throws IOException {
+        try {
+            return fileSystem.exists(directory + START_FILE)
+                    ? IndexAndHash.decode(START_FORMAT.readFile(fileSystem, directory + START_FILE))
+                    : null;
+        } catch (CorruptDataException _) {
+            return null;
+        }
     }
 
     private void writeFile(String path, byte[] contents) throws IOException {

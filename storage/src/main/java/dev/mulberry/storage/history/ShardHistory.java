@@ -3,6 +3,7 @@ package dev.mulberry.storage.history;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.FileSystem;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,15 +23,15 @@ public final class ShardHistory {
      * Opens one log for each of {@code snapshotPositions} and discards the events after it. Blocks, so it runs at
      * start-up or in a task of {@code executor}.
      *
-     * <p>A log that is missing, short or damaged ends before its position. The caller compares {@link
-     * OriginLog#getLastIndex} and appends the rest from a peer.
+     * <p>The caller fetches each log's {@linkplain OriginLog#getGaps gaps} from a peer. A log whose position is {@link
+     * IndexAndHash#UNKNOWN} ends at its last intact event, and one whose files contradict its position is empty.
      *
-     * @param damageListener runs on the loop when a later read finds damage. Opening the history again, in this process
-     *     or the next, then cuts the log before the damage
+     * @param damageListener runs on the loop when a later read finds a new gap
      */
     public static ShardHistory open(
             FileSystem fileSystem,
             BackgroundExecutor executor,
+            HistoryArchive archive,
             HistorySettings settings,
             int shardId,
             List<IndexAndHash> snapshotPositions,
@@ -40,7 +41,7 @@ public final class ShardHistory {
         for (int origin = 0; origin < logs.length; origin++) {
             SegmentDirectory directory = new SegmentDirectory(fileSystem, shardId, origin);
             StoredLog storedLog = new StoredLog(directory, settings, snapshotPositions.get(origin));
-            logs[origin] = new OriginLog(storedLog, executor, settings, damageListener);
+            logs[origin] = new OriginLog(storedLog, executor, archive, settings, damageListener);
         }
         return new ShardHistory(logs);
     }
@@ -48,16 +49,20 @@ public final class ShardHistory {
     /** Deletes the closed history of a shard that has left this node, except its archive. Blocks. */
     public static void delete(FileSystem fileSystem, int shardId, int originCount) throws IOException {
         for (int origin = 0; origin < originCount; origin++) {
-            new SegmentDirectory(fileSystem, shardId, origin).deleteAllSegments();
+            for (String path : listPaths(fileSystem, shardId, origin)) {
+                fileSystem.delete(path);
+            }
         }
     }
 
-    /** Returns the paths of one origin log's segments, without the other files of its directory. Blocks. */
+    /** Returns the paths of one origin log's own files, without the other files of its directory. Blocks. */
     public static List<String> listPaths(FileSystem fileSystem, int shardId, int origin) throws IOException {
-        List<Segment> segments = new SegmentDirectory(fileSystem, shardId, origin).getSegments();
-        return segments.stream()
-                .map(segment -> segment.formatPath(formatDirectory(shardId, origin)))
-                .toList();
+        return new SegmentDirectory(fileSystem, shardId, origin).listPaths();
+    }
+
+    /** Returns whether events of one origin log were ever synced for a snapshot. Blocks. */
+    public static boolean wasSynced(FileSystem fileSystem, int shardId, int origin) throws IOException {
+        return new SegmentDirectory(fileSystem, shardId, origin).isStartRecorded();
     }
 
     /** Returns the directory of one origin log's files. */
@@ -77,6 +82,26 @@ public final class ShardHistory {
             }
         }
         return false;
+    }
+
+    /** Returns whether a log has a gap, or a repair that is not durable yet. */
+    public boolean hasGaps() {
+        for (OriginLog log : logs) {
+            if (log.hasGaps()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Like {@link #isBacklogged}, for {@link OriginLog#fillGap}. */
+    public boolean isRepairBacklogged() {
+        return Arrays.stream(logs).anyMatch(OriginLog::isRepairBacklogged);
+    }
+
+    /** Moves the segments that expired in an earlier run to the archive, if any are left. */
+    public void resumeArchiving() {
+        Arrays.stream(logs).forEach(OriginLog::moveExpiredSegments);
     }
 
     /** Makes every event appended so far durable, then runs {@code callback} on the loop. */

@@ -1,54 +1,73 @@
 package dev.mulberry.storage.history;
 
-import static dev.mulberry.storage.history.HistoryEvent.NO_KEY;
-
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed blocks of one origin log on disk. All methods block; after construction only background tasks call them. */
 final class StoredLog {
-    /** Bounds the time for which one read delays the tasks behind it. */
-    private static final int MAX_DECODED_BLOCKS_PER_READ = 16;
-
-    /** Limits the search among archived files whose names lack the last index. Each of 48 nodes may contribute a copy. */
-    private static final int MAX_OVERLAPPING_SEGMENT_COUNT = 48;
-
-    private record DecodedBlock(BlockHeader header, EventBatch events) {}
+    /** The segment that holds the fetched part of a gap, and where it ends. */
+    private record RepairSegment(Segment segment, IndexAndHash end, long fileBytes) {}
 
     private final SegmentDirectory directory;
     private final List<Segment> segments;
     private final HistorySettings settings;
+    private final BlockScanner scanner;
+    private final GapList gaps = new GapList();
     private IndexAndHash lastPosition;
+
+    /** False if the last segment's file may not end at {@link #lastPosition}. */
+    private boolean isLastSegmentAppendable;
+
     /** The last segment, open only while it has unsynced blocks. */
     private @Nullable StorageFile unsyncedFile;
 
-    /** A page usually ends inside a block, and the next page starts there. */
-    private @Nullable DecodedBlock lastDecodedBlock;
+    private @Nullable RepairSegment repair;
 
     StoredLog(SegmentDirectory directory, HistorySettings settings, IndexAndHash expected) throws IOException {
         this.directory = directory;
         segments = directory.getSegments();
         this.settings = settings;
-        lastPosition = new LogRecovery(directory, settings).recoverLog(expected);
+        scanner = new BlockScanner(settings.packer());
+        LogRecovery.Result recovery = new LogRecovery(directory, settings).recoverLog(expected);
+        lastPosition = recovery.end();
+        isLastSegmentAppendable = recovery.isLastSegmentAppendable();
+        gaps.addAll(recovery.gaps());
+        deleteMarkerIfRepaired();
+    }
+
+    String getName() {
+        return directory.getLogName();
     }
 
     IndexAndHash getStartPosition() {
-        return segments.isEmpty() ? IndexAndHash.START : segments.getFirst().previous();
+        return directory.getStartPosition();
+    }
+
+    boolean isStartRecorded() {
+        return directory.isStartRecorded();
     }
 
     IndexAndHash getLastPosition() {
         return lastPosition;
     }
 
+    List<HistoryGap> getGaps() {
+        return gaps.toList();
+    }
+
     void appendBlock(EventBatch block) throws IOException {
-        if (segments.isEmpty() || getWritableFile().getSizeBytes() >= settings.segmentBytes()) {
+        if (segments.isEmpty()
+                || !isLastSegmentAppendable
+                || getWritableFile().getSizeBytes() >= settings.segmentBytes()) {
             syncBlocks();
-            directory.startSegment(new Segment(
-                    lastPosition, block.getEvent(0, new HistoryEvent()).getTimestamp()));
+            directory.startSegment(describeSegment(lastPosition, block));
+            isLastSegmentAppendable = true;
         }
         DirectBuffer stored = BlockCodec.encodeBlock(lastPosition, block, settings);
         StorageFile file = getWritableFile();
@@ -65,111 +84,127 @@ final class StoredLog {
         }
     }
 
-    /** Archives all events, and continues the log after {@code position}. */
-    void restartAt(IndexAndHash position) throws IOException {
+    /** Also records where the log starts, because after a snapshot the command log no longer reproduces its first events. */
+    void syncForSnapshot() throws IOException {
         syncBlocks();
-        while (!segments.isEmpty()) {
-            directory.archiveFirstSegment(getLastIndex(0));
+        if (lastPosition.index() > 0 && !gaps.containsIndex(1)) {
+            directory.recordStartPosition(getStartPosition());
         }
-        directory.startSegment(new Segment(position, Long.MIN_VALUE));
-        unsyncedFile = directory.openLastSegment();
-        lastPosition = position;
     }
 
-    /** Archives the oldest segments whose events are all within both limits, and returns the new start position. */
-    IndexAndHash archiveSegments(long maxIndex, long maxTimestamp) throws IOException {
-        while (segments.size() > 1
-                && segments.get(1).previous().index() <= maxIndex
-                && segments.get(1).timestampBound() <= maxTimestamp) {
-            if (!directory.tryArchiveFirstSegment(getLastIndex(0))) {
-                break;
+    /** Durably stores {@code block}, which holds the first events of the gap after {@code previous}. */
+    void fillGap(IndexAndHash previous, EventBatch block) throws IOException {
+        directory.recordStartPosition(getStartPosition());
+        DirectBuffer stored = BlockCodec.encodeBlock(previous, block, settings);
+        if (repair != null && repair.end.equals(previous) && repair.fileBytes < settings.segmentBytes()) {
+            try (StorageFile file = directory.openSegment(repair.segment)) {
+                file.write(repair.fileBytes, stored.byteArray(), 0, stored.capacity());
+                file.sync();
             }
+            repair = new RepairSegment(repair.segment, block.getLastPosition(), repair.fileBytes + stored.capacity());
+        } else {
+            repair = new RepairSegment(describeSegment(previous, block), block.getLastPosition(), stored.capacity());
+            directory.installSegment(repair.segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
         }
-        return getStartPosition();
+        gaps.removeRange(previous, block.getLastPosition());
+        deleteMarkerIfRepaired();
     }
 
-    /** Advances {@code page} through part of one segment. */
-    void fillPage(HistoryPage page) throws IOException {
-        if (page.getNextIndex() <= getStartPosition().index()) {
-            page.setStatus(HistoryPage.Status.EXPIRED);
+    /** Expires the events through {@code position}, which is the start of a segment, in a gap, or after the last event. */
+    void expireThrough(IndexAndHash position) throws IOException {
+        if (position.index() <= getStartPosition().index()) {
             return;
         }
-        int segmentIndex = 0;
+        syncBlocks();
+        repair = null;
+        directory.recordStartPosition(position);
+        while (!segments.isEmpty() && segments.getFirst().previous().index() < position.index()) {
+            directory.expireFirstSegment(getEndPosition(0).index());
+        }
+        if (position.index() > lastPosition.index()) {
+            lastPosition = position;
+        }
+        gaps.removeRange(IndexAndHash.START, position);
+        deleteMarkerIfRepaired();
+    }
+
+    /** Expires the oldest segments whose events are all intact and within both limits, and returns the new start position. */
+    IndexAndHash expireSegments(long maxIndex, long maxTimestamp) throws IOException {
+        IndexAndHash position = getStartPosition();
+        long limitIndex =
+                Math.min(maxIndex, gaps.findIntactEnd(position, lastPosition).index());
+        for (Segment segment : segments) {
+            if (segment.previous().index() <= limitIndex && segment.followsTimestampsUpTo(maxTimestamp)) {
+                position = segment.previous();
+            }
+        }
+        expireThrough(position);
+        return position;
+    }
+
+    /** Advances {@code page} through part of one segment, and returns the gaps that this read has found. */
+    List<HistoryGap> fillPage(HistoryPage page) throws IOException {
+        if (page.getNextIndex() <= getStartPosition().index()) {
+            page.setStatus(HistoryPage.Status.EXPIRED);
+            return List.of();
+        }
+        int segmentIndex = -1;
         while (segmentIndex + 1 < segments.size() && canSkipTo(segments.get(segmentIndex + 1), page)) {
-            segmentIndex++;
+            page.skipThrough(segments.get(++segmentIndex).previous().index());
         }
-        Segment segment = segments.get(segmentIndex);
-        page.skipThrough(segment.previous().index());
-        try (BlockCursor cursor = directory.openCursor(segment)) {
-            scanBlocks(cursor, getLastIndex(segmentIndex), page);
-        } catch (CorruptDataException e) {
+        if (page.isFinished()) {
+            return List.of();
+        }
+        if (gaps.containsIndex(page.getNextIndex())) {
             page.setStatus(HistoryPage.Status.UNAVAILABLE);
-            directory.createDamageMarker();
+            return List.of();
+        }
+        try (BlockCursor cursor = directory.openCursor(segments.get(segmentIndex))) {
+            scanner.scanBlocks(cursor, getEndPosition(segmentIndex).index(), page);
+            return List.of();
+        } catch (CorruptDataException | NoSuchFileException e) {
+            page.setStatus(HistoryPage.Status.UNAVAILABLE);
+            return isolateDamage(segmentIndex);
         }
     }
 
-    /** Advances {@code page} through part of an archived segment, or marks it expired if none has its next event. */
-    void fillPageFromArchive(HistoryPage page) throws IOException {
-        long fromIndex = page.getNextIndex();
-        List<ArchivedSegment> candidates = directory.listArchivedSegments().reversed().stream()
-                .filter(segment -> segment.mayContain(fromIndex))
-                .limit(MAX_OVERLAPPING_SEGMENT_COUNT)
-                .toList();
-        for (ArchivedSegment segment : candidates) {
-            try (BlockCursor cursor = directory.openArchivedCursor(segment)) {
-                scanBlocks(cursor, Long.MAX_VALUE, page);
-            } catch (IOException _) {
-                // The file has ended, is damaged or is being moved. No replica depends on it, so the node carries on.
-            }
-            if (page.getNextIndex() > fromIndex) {
-                return;
-            }
-        }
-        page.setStatus(HistoryPage.Status.EXPIRED);
+    private List<HistoryGap> isolateDamage(int segmentIndex) throws IOException {
+        syncBlocks();
+        repair = null;
+        isLastSegmentAppendable &= segmentIndex < segments.size() - 1;
+        List<HistoryGap> newGaps = new SegmentVerifier(directory, settings.packer())
+                .isolateDamage(segments.get(segmentIndex), getEndPosition(segmentIndex));
+        gaps.addAll(newGaps);
+        return newGaps;
     }
 
-    private long getLastIndex(int segmentIndex) {
-        return (segmentIndex + 1 < segments.size()
+    private void deleteMarkerIfRepaired() throws IOException {
+        if (gaps.isEmpty()) {
+            directory.deleteDamageMarker();
+        }
+    }
+
+    private IndexAndHash getEndPosition(int segmentIndex) {
+        return gaps.findIntactEnd(
+                segments.get(segmentIndex).previous(),
+                segmentIndex + 1 < segments.size()
                         ? segments.get(segmentIndex + 1).previous()
-                        : lastPosition)
-                .index();
+                        : lastPosition);
+    }
+
+    private static Segment describeSegment(IndexAndHash previous, EventBatch firstBlock) {
+        return new Segment(previous, firstBlock.getEvent(0, new HistoryEvent()).getTimestamp());
     }
 
     private static boolean canSkipTo(Segment segment, HistoryPage page) {
+        long minTimestamp = page.getQuery().minTimestamp();
         return segment.previous().index() < page.getNextIndex()
-                || segment.timestampBound() < page.getQuery().minTimestamp();
-    }
-
-    private void scanBlocks(BlockCursor cursor, long lastIndex, HistoryPage page) throws IOException {
-        HistoryQuery query = page.getQuery();
-        boolean hasKeys = !query.accounts().isEmpty() || query.instrument() != NO_KEY;
-        int decodedCount = 0;
-        while (cursor.getPosition().index() < lastIndex
-                && !page.isFinished()
-                && decodedCount < MAX_DECODED_BLOCKS_PER_READ) {
-            BlockHeader header = cursor.readHeader();
-            if (header.last().index() >= page.getNextIndex()
-                    && header.lastTimestamp() >= query.minTimestamp()
-                    && (!hasKeys || cursor.readFilter(header).mayMatch(query))) {
-                page.scanBlock(readEvents(cursor, header));
-                decodedCount++;
-            } else {
-                page.skipThrough(header.last().index());
-            }
-            cursor.advance(header);
-        }
-    }
-
-    private EventBatch readEvents(BlockCursor cursor, BlockHeader header) throws IOException {
-        if (lastDecodedBlock == null || !lastDecodedBlock.header.equals(header)) {
-            lastDecodedBlock = new DecodedBlock(header, cursor.readEvents(header, settings.packer()));
-        }
-        return lastDecodedBlock.events;
+                || (minTimestamp > Long.MIN_VALUE && segment.followsTimestampsUpTo(minTimestamp - 1));
     }
 
     private StorageFile getWritableFile() throws IOException {
         if (unsyncedFile == null) {
-            unsyncedFile = directory.openLastSegment();
+            unsyncedFile = directory.openSegment(segments.getLast());
         }
         return unsyncedFile;
     }

@@ -2,9 +2,9 @@ package dev.mulberry.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.RunningHash;
-import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +19,14 @@ final class HistoryFixture {
     static final List<Event> EVENTS = generateEvents();
 
     record Event(IndexAndHash position, long timestamp, int trader, int dealer, int instrument, ByteBuffer bytes) {
+        HistoryEvent toHistoryEvent() {
+            return new HistoryEvent()
+                    .setPosition(position.index(), position.runningHash())
+                    .setTimestamp(timestamp)
+                    .setKeys(trader, dealer, instrument)
+                    .setBytes(new UnsafeBuffer(bytes), 0, bytes.capacity());
+        }
+
         static Event copyOf(HistoryEvent event) {
             byte[] bytes = new byte[event.getLength()];
             event.getBuffer().getBytes(event.getOffset(), bytes);
@@ -33,17 +41,20 @@ final class HistoryFixture {
     }
 
     final ManualExecutor executor = new ManualExecutor();
+    final HistoryArchive archive;
     final ShardHistory history;
     final OriginLog log;
     int damageCount;
 
-    HistoryFixture(MemoryFileSystem disk, long snapshotIndex) throws IOException {
+    HistoryFixture(FileSystem disk, long snapshotIndex) throws IOException {
         this(disk, getPosition(snapshotIndex), Long.MAX_VALUE);
     }
 
-    HistoryFixture(MemoryFileSystem disk, IndexAndHash snapshotPosition, long verifiedBytes) throws IOException {
+    HistoryFixture(FileSystem disk, IndexAndHash snapshotPosition, long verifiedBytes) throws IOException {
         HistorySettings settings = new HistorySettings(1024, 3, 4096, verifiedBytes);
-        history = ShardHistory.open(disk, executor, settings, 0, List.of(snapshotPosition), () -> damageCount++);
+        archive = new HistoryArchive(disk, executor);
+        history =
+                ShardHistory.open(disk, executor, archive, settings, 0, List.of(snapshotPosition), () -> damageCount++);
         log = history.getLog(0);
     }
 
@@ -53,12 +64,21 @@ final class HistoryFixture {
 
     void appendThrough(long lastIndex) {
         for (Event event : EVENTS.subList((int) log.getLastIndex(), (int) lastIndex)) {
-            log.append(new HistoryEvent()
-                    .setPosition(event.position.index(), event.position.runningHash())
-                    .setTimestamp(event.timestamp)
-                    .setKeys(event.trader, event.dealer, event.instrument)
-                    .setBytes(new UnsafeBuffer(event.bytes), 0, event.bytes.capacity()));
+            log.append(event.toHistoryEvent());
         }
+    }
+
+    /** Fills every gap as a peer would, in blocks of at most 20 events. */
+    void fillGaps() {
+        while (!log.getGaps().isEmpty()) {
+            HistoryGap gap = log.getGaps().getFirst();
+            EventBatch block = new EventBatch();
+            EVENTS.subList((int) gap.previous().index(), (int) gap.last().index()).stream()
+                    .limit(20)
+                    .forEach(event -> block.add(event.toHistoryEvent()));
+            log.fillGap(gap, block);
+        }
+        executor.runPendingTasks();
     }
 
     void appendAndSync(long lastIndex) {

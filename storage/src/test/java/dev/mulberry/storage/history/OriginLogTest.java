@@ -105,21 +105,6 @@ class OriginLogTest {
     }
 
     @Test
-    void segmentThatTheArchiveRefusesIsKeptAndArchivedLater() {
-        run.appendAndSync(EVENT_COUNT);
-        disk.failAfterChanges(0);
-
-        run.log.archive(700, Long.MAX_VALUE);
-        run.executor.runPendingTasks();
-        assertThat(run.readAllEvents()).isEqualTo(EVENTS);
-
-        disk.failAfterChanges(Long.MAX_VALUE);
-        run.log.archive(700, Long.MAX_VALUE);
-        run.executor.runPendingTasks();
-        assertThat(run.log.getStartPosition().index()).isBetween(550L, 700L);
-    }
-
-    @Test
     void archivingASegmentWithTheSameStartAndFewerEventsKeepsBoth() throws IOException {
         run.appendThrough(50);
         run.log.skipTo(getPosition(1000));
