@@ -6,7 +6,6 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -124,8 +123,8 @@ public final class HistoryArchive {
             String path = directory + "/" + segment.fileName();
             try (BlockCursor cursor = new BlockCursor(fileSystem.open(path, OpenMode.READ), segment.segment())) {
                 scanner.scanBlocks(cursor, segment.lastIndex(), page);
-            } catch (CorruptDataException | NoSuchFileException _) {
-                // The file has ended, is damaged or is being moved. Another one may hold the event.
+            } catch (CorruptDataException _) {
+                // The file has ended or is damaged. Another one may hold the event.
             } catch (IOException e) {
                 warnUnreadable(path, e);
             }

@@ -3,7 +3,6 @@ package dev.mulberry.storage.history;
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -159,12 +158,20 @@ final class StoredLog {
             page.setStatus(HistoryPage.Status.UNAVAILABLE);
             return List.of();
         }
+        if (directory.hasFile(segments.get(segmentIndex)) && tryScanSegment(segmentIndex, page)) {
+            return List.of();
+        }
+        page.setStatus(HistoryPage.Status.UNAVAILABLE);
+        return isolateDamage(segmentIndex);
+    }
+
+    /** Returns false if the scan has found damage. */
+    private boolean tryScanSegment(int segmentIndex, HistoryPage page) throws IOException {
         try (BlockCursor cursor = directory.openCursor(segments.get(segmentIndex))) {
             scanner.scanBlocks(cursor, getEndPosition(segmentIndex).index(), page);
-            return List.of();
-        } catch (CorruptDataException | NoSuchFileException e) {
-            page.setStatus(HistoryPage.Status.UNAVAILABLE);
-            return isolateDamage(segmentIndex);
+            return true;
+        } catch (CorruptDataException _) {
+            return false;
         }
     }
 
