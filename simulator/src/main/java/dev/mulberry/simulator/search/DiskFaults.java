@@ -1,5 +1,7 @@
 package dev.mulberry.simulator.search;
 
+import static dev.mulberry.simulator.runtime.Violation.require;
+
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.simulator.Simulation;
@@ -8,6 +10,7 @@ import dev.mulberry.simulator.runtime.ReplacedHost;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.ShardHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +55,11 @@ final class DiskFaults {
                 new FaultKind("damaged_snapshot", () -> damageFiles("snapshots/", 1)),
                 new FaultKind("damaged_identity", () -> damageFiles("site-identity", 1)),
                 new FaultKind("damaged_history", () -> damageFiles("history/", 2)),
+                new FaultKind("missing_log_file", () -> loseData(node -> deleteFile(node, "wal/"))),
+                new FaultKind("missing_snapshot", () -> loseData(node -> deleteFile(node, "snapshots/"))),
+                new FaultKind("missing_history_file", () -> loseData(node -> deleteFile(node, "history/"))),
+                new FaultKind("second_start_after_damage", this::startTwiceAfterDamage),
+                new FaultKind("scattered_history_damage", this::scatterHistoryDamage),
                 new FaultKind("damaged_history_while_running", this::flipHistoryBit));
     }
 
@@ -143,6 +151,84 @@ final class DiskFaults {
                 .forEach(_ -> node.getDisk().damageRandomFile(prefix, choices.getRandom())));
     }
 
+    private void deleteFile(SimulatedNode node, String prefix) {
+        List<String> paths = node.getDisk().listPaths(prefix);
+        if (!paths.isEmpty()) {
+            node.getDisk().removeFile(choices.chooseElement(paths));
+        }
+    }
+
+    /** The second start comes before the node has heard from a peer, and a third one at the end of the fault. */
+    private @Nullable Fault startTwiceAfterDamage() {
+        SimulatedNode node = choices.chooseNode();
+        if (!reserveDataLoss(node)) {
+            return null;
+        }
+        node.kill();
+        String prefix = choices.chooseElement(List.of("wal/", "snapshots/", "history/"));
+        IntStream.range(0, 8).forEach(_ -> node.getDisk().damageRandomFile(prefix, choices.getRandom()));
+        node.start();
+        List<Integer> lostShardIds = node.isRunning() ? listLostShardIds(node) : List.of();
+        node.cutPower();
+        node.start();
+        require(
+                !node.isRunning() || listLostShardIds(node).containsAll(lostShardIds),
+                "the second start of %s forgot that shards %s lost their logs",
+                node,
+                lostShardIds);
+        return () -> restartNode(node);
+    }
+
+    private List<Integer> listLostShardIds(SimulatedNode node) {
+        return IntStream.range(0, simulation.getCluster().getSettings().shardCount())
+                .filter(shardId ->
+                        node.getShard(shardId).getRaftGroup().getStatus().logLost())
+                .boxed()
+                .toList();
+    }
+
+    /** Damages one log on every node of a site, but each event on one node at most. Reads or the final restarts find it. */
+    private @Nullable Fault scatterHistoryDamage() {
+        SimulatedNode firstNode = choices.chooseNode();
+        List<SimulatedNode> nodes = simulation.getCluster().getNodes(firstNode.getSite());
+        damagedNodes.removeIf(node -> foreignDiskCount == 0 && hasCaughtUp(node));
+        if (nodes.stream().anyMatch(damagedNodes::contains) || !reserveDataLoss(firstNode)) {
+            return null;
+        }
+        String directory = ShardHistory.formatDirectory(
+                choices.getRandom()
+                        .nextInt(simulation.getCluster().getSettings().shardCount()),
+                choices.chooseNode().getSite());
+        List<StoredBlock> damagedBlocks = new ArrayList<>();
+        nodes.forEach(node -> damageOtherBlocks(node.getDisk(), directory, damagedBlocks));
+        damagedNodes.addAll(nodes);
+        latentlyDamagedNodes.addAll(nodes);
+        return () -> {
+            nodes.forEach(DiskFaults::restartNode);
+            nodes.forEach(latentlyDamagedNodes::remove);
+        };
+    }
+
+    /** Flips a bit in up to two blocks that share no event with {@code damagedBlocks}, and adds them to it. */
+    private void damageOtherBlocks(MemoryFileSystem disk, String directory, List<StoredBlock> damagedBlocks) {
+        List<StoredBlock> blocks = StoredBlock.listBlocks(disk, directory);
+        for (int count = 0; count < 2; count++) {
+            blocks.removeIf(block -> damagedBlocks.stream().anyMatch(block::sharesEventsWith));
+            if (!blocks.isEmpty()) {
+                StoredBlock block = choices.chooseElement(blocks);
+                disk.flipBit(
+                        block.path(),
+                        choices.getRandom().nextInt(Byte.SIZE * block.startOffset(), Byte.SIZE * block.endOffset()));
+                damagedBlocks.add(block);
+            }
+        }
+    }
+
+    private static void restartNode(SimulatedNode node) {
+        node.kill();
+        node.start();
+    }
+
     /** A read may find the damage. If none does, the restart at the end of the fault will. */
     private @Nullable Fault flipHistoryBit() {
         SimulatedNode node = choices.chooseNode();
@@ -157,8 +243,7 @@ final class DiskFaults {
         disk.flipBit(path, choices.getRandom().nextInt(Byte.SIZE * disk.getContents(path).length));
         latentlyDamagedNodes.add(node);
         return () -> {
-            node.kill();
-            node.start();
+            restartNode(node);
             latentlyDamagedNodes.remove(node);
         };
     }

@@ -100,6 +100,11 @@ public final class MemoryFileSystem implements FileSystem {
         files.put(path, new MemoryFile(contents));
     }
 
+    /** Removes a file, whatever faults are injected. Open handles keep it. */
+    public void removeFile(String path) {
+        files.remove(path);
+    }
+
     /** Inverts one bit of an existing file, also for open handles. */
     public void flipBit(String path, long bitIndex) {
         getFile(path).flipBit(bitIndex);
