@@ -10,6 +10,7 @@ import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
@@ -95,6 +96,18 @@ public final class Session implements AutoCloseable {
     /** Sends {@code request} without futures, for high rates. Only the listener receives its answers. */
     public void send(Request request) {
         driver.enqueueRequest(request);
+    }
+
+    /**
+     * Repeats a mass cancel that a site accepted from an earlier session {@code age} ago, in case that site was lost with it. It
+     * spares what the account has placed since, and the listener hears of no second acceptance.
+     */
+    public void repeatMassCancel(MassCancel massCancel, Duration age) {
+        if (age.isNegative()) {
+            throw new IllegalArgumentException("age must not be negative: " + age);
+        }
+        long ageNanos = age.toNanos();
+        driver.enqueueTask(() -> driver.getCore().repeatMassCancel(massCancel, ageNanos));
     }
 
     /**

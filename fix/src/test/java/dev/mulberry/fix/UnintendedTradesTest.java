@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.testbed.cluster.Fault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -132,6 +133,33 @@ class UnintendedTradesTest {
                 Thread.sleep(50);
             }
             assertThat(countOfferLevels()).isZero();
+        }
+    }
+
+    @Test
+    void aMovedGatewayRepeatsAnAcceptedMassCancelAndSparesLaterPostings() throws Exception {
+        String account = venue.addAccount(AccountRole.DEALER);
+        try (FixClient moved = venue.logOn(2, account, "");
+                FixClient other = venue.logOn(0, account, "")) {
+            other.sendRequest("D", "11=earlier|54=2|40=2|44=100|38=900|" + bond);
+            other.expectMessage("150=0");
+            venue.getCluster().applyFault(Fault.parse("partition", "c", ""));
+            moved.sendRequest("q", "11=all|530=7");
+            moved.expectMessage("35=r|531=7");
+            // A mass cancel also covers the postings of the next second, and of its repeat's delay.
+            Thread.sleep(Duration.ofSeconds(5));
+            other.sendRequest("D", "11=later|54=2|40=2|44=101|38=900|" + bond);
+            other.expectMessage("150=0");
+
+            venue.crashAndRestartGateway(2, 0);
+            moved.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
+
+            other.expectMessage("150=6|11=earlier");
+            assertThat(countOfferLevels()).isOne();
+            moved.sendMessage("H", "11=none|790=next|54=2|" + bond);
+            moved.expectMessage("790=next");
+        } finally {
+            venue.getCluster().applyFault(Fault.parse("heal", "c", ""));
         }
     }
 

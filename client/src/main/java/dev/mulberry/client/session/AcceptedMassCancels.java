@@ -6,6 +6,7 @@ import dev.mulberry.protocol.RequestIdOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -14,7 +15,7 @@ final class AcceptedMassCancels {
     /** Over a millisecond, so that a clock that runs 0.1% fast overstates no age. */
     private static final long NANOS_PER_AGE_MILLI = 1_001_000;
 
-    private record Acceptance(MassCancel massCancel, long timeNanos) {}
+    private record Acceptance(MassCancel massCancel, long timeNanos, long initialAgeMillis) {}
 
     private final Map<Optional<Instrument>, Acceptance> acceptancesByScope = new LinkedHashMap<>();
     private final LongSupplier nanoClock;
@@ -23,25 +24,34 @@ final class AcceptedMassCancels {
         this.nanoClock = nanoClock;
     }
 
-    void addMassCancel(MassCancel massCancel) {
+    void addMassCancel(MassCancel massCancel, long ageNanos) {
         acceptancesByScope.merge(
                 Optional.ofNullable(massCancel.instrument()),
-                new Acceptance(massCancel, nanoClock.getAsLong()),
+                new Acceptance(massCancel, nanoClock.getAsLong(), TimeUnit.NANOSECONDS.toMillis(ageNanos)),
                 (known, accepted) -> massCancel.equals(known.massCancel)
                                 || RequestIdOrder.isEarlier(massCancel.requestId(), known.massCancel.requestId())
                         ? known
                         : accepted);
     }
 
+    boolean isLatest(MassCancel massCancel) {
+        return findAcceptance(massCancel).isPresent();
+    }
+
     /** Returns the time since {@code massCancel} was first accepted, or 0 if that is unknown. */
     long getAgeMillis(MassCancel massCancel) {
-        Acceptance acceptance = acceptancesByScope.get(Optional.ofNullable(massCancel.instrument()));
-        return acceptance != null && acceptance.massCancel.equals(massCancel)
-                ? (nanoClock.getAsLong() - acceptance.timeNanos) / NANOS_PER_AGE_MILLI
-                : 0;
+        return findAcceptance(massCancel)
+                .map(acceptance -> acceptance.initialAgeMillis
+                        + (nanoClock.getAsLong() - acceptance.timeNanos) / NANOS_PER_AGE_MILLI)
+                .orElse(0L);
     }
 
     void forEach(Consumer<MassCancel> action) {
         acceptancesByScope.values().forEach(acceptance -> action.accept(acceptance.massCancel));
+    }
+
+    private Optional<Acceptance> findAcceptance(MassCancel massCancel) {
+        return Optional.ofNullable(acceptancesByScope.get(Optional.ofNullable(massCancel.instrument())))
+                .filter(acceptance -> acceptance.massCancel.equals(massCancel));
     }
 }

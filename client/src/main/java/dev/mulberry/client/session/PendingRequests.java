@@ -236,12 +236,21 @@ final class PendingRequests {
         return recordRepeatedReport(report.requestId(), report) || endsOrder;
     }
 
+    void repeatMassCancel(MassCancel massCancel, long ageNanos, @Nullable FrameWriter writer) {
+        acceptedMassCancels.addMassCancel(massCancel, ageNanos);
+        Entry entry = Entry.ofAcceptedCancel(massCancel);
+        if (acceptedMassCancels.isLatest(massCancel)
+                && entriesById.putIfAbsent(massCancel.requestId(), entry) == null) {
+            sendEntry(entry, writer);
+        }
+    }
+
     void onMassCancelAccepted(long requestId) {
         Entry entry = entriesById.get(requestId);
         if (entry != null && entry.request instanceof MassCancel massCancel) {
             removeAnsweredEntry(requestId);
             uncertainRequests.onMassCancelAccepted(massCancel);
-            acceptedMassCancels.addMassCancel(massCancel);
+            acceptedMassCancels.addMassCancel(massCancel, /* ageNanos= */ 0);
             if (!entry.acceptanceReported) {
                 listener.onMassCancelAccepted(massCancel);
             }

@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.AccountRole;
@@ -119,6 +120,13 @@ public final class SessionCore {
                 hasSentCancel = true;
                 cancelRelay.addCancel(request, nowNanos);
             }
+        }
+    }
+
+    /** Repeats {@code massCancel} as if this session had had it accepted {@code ageNanos} ago. */
+    public void repeatMassCancel(MassCancel massCancel, long ageNanos) {
+        if (!closed) {
+            requests.repeatMassCancel(massCancel, ageNanos, links.getWriter());
         }
     }
 

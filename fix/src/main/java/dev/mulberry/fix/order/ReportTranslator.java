@@ -180,8 +180,8 @@ final class ReportTranslator {
 
     void onRejected(long requestId, Reason reason, String detail) {
         FixRequest request = orders.findOpenRequest(requestId).orElse(null);
-        if (request == null) {
-            // The replayed report stream has answered the copy that an earlier connection sent.
+        if (request == null || request.isAcceptedMassCancel()) {
+            // The copy that an earlier connection sent has been answered.
             return;
         }
         if (request.kind() == Kind.CANCEL && request.clOrdId().isEmpty()) {
@@ -204,7 +204,7 @@ final class ReportTranslator {
         pendingQuotes.onOrderChanged(request.orderId());
     }
 
-    /** The request stays open until the last page, so a connection that ends before it leaves the next one to repeat it. */
+    /** The request stays unanswered until the last page, so a connection that ends before it leaves the next one to repeat it. */
     PagedTask onMassCancelAccepted(long requestId) {
         FixRequest request = orders.findRequest(requestId).orElseThrow();
         // Reports that lag behind the acceptance can be lost with the site. Only a pending cancel is repeated then.
@@ -216,7 +216,7 @@ final class ReportTranslator {
                     }
                 })
                 .andThen(PagedTask.of(() -> {
-                    orders.closeRequest(requestId);
+                    venue.recordMassCancelAcceptance(request);
                     answerMassCancel(request, null);
                 }));
     }

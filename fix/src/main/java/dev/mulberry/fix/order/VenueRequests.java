@@ -39,6 +39,7 @@ final class VenueRequests {
     private final OrderStore orders;
     private final GroupCommit commit;
     private final MemoryBudget.Share memory;
+    private final MassCancelRepeats massCancelRepeats;
     private final Set<Long> unacknowledgedIds = new HashSet<>();
     private final Set<Long> resentRequestIds = new HashSet<>();
     private final Set<Long> settledAmendIds = new HashSet<>();
@@ -50,6 +51,7 @@ final class VenueRequests {
         this.orders = orders;
         this.commit = commit;
         this.memory = memory;
+        this.massCancelRepeats = new MassCancelRepeats(venue, orders, commit);
         this.lastRequestId = orders.getLastRequestId();
     }
 
@@ -97,6 +99,10 @@ final class VenueRequests {
                         0,
                         scope)
                 .withQuotes(quotes));
+    }
+
+    void recordMassCancelAcceptance(FixRequest massCancel) {
+        massCancelRepeats.recordAcceptance(massCancel);
     }
 
     /** Remembers a message that the gateway itself has rejected. */
@@ -156,6 +162,8 @@ final class VenueRequests {
             }
             if (request.kind() == Kind.QUOTE_BATCH) {
                 quoteBatchHandler.accept(request);
+            } else if (request.isAcceptedMassCancel()) {
+                massCancelRepeats.repeatMassCancel(request);
             } else if (stale && request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);
             } else if (stale && request.createsOrder()) {
@@ -168,7 +176,7 @@ final class VenueRequests {
                 sendAfterCommit(request);
             }
         });
-        // A mass cancel is closed once it is accepted, but its site may have been lost before the others imported it.
+        // The site that made a cancel pending may have been lost before the others imported it.
         return requestScan.andThen(orders.scanOpenOrders(order -> {
             boolean withdrawn = order.quote() != null && order.quote().withdrawn();
             if ((withdrawn || order.state() == FixOrder.State.PENDING_CANCEL)

@@ -2,9 +2,11 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,6 +18,8 @@ public interface VenueSession {
     long nextRequestId();
 
     void send(Request request);
+
+    void repeatMassCancel(MassCancel massCancel, Duration age);
 
     CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId);
 
@@ -34,6 +38,11 @@ public interface VenueSession {
             @Override
             public void send(Request request) {
                 session.send(request);
+            }
+
+            @Override
+            public void repeatMassCancel(MassCancel massCancel, Duration age) {
+                session.repeatMassCancel(massCancel, age);
             }
 
             @Override

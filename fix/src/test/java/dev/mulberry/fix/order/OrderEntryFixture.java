@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
@@ -143,6 +144,11 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     @Override
     public void send(Request request) {
         sentRequests.add(request);
+    }
+
+    @Override
+    public void repeatMassCancel(MassCancel massCancel, Duration age) {
+        sentRequests.add(massCancel);
     }
 
     @Override

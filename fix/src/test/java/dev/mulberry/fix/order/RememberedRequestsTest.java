@@ -1,5 +1,7 @@
 package dev.mulberry.fix.order;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
@@ -9,6 +11,8 @@ import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +77,25 @@ class RememberedRequestsTest {
 
         session.expectNoRequest();
         session.expectMessages("11=accepted|531=7", "11=rejected|531=0|58=OVERLOADED");
+    }
+
+    @Test
+    void aLogonRepeatsTheLatestMassCancelOfEachScopeWithoutAnotherAnswer() throws IOException {
+        List<MassCancel> massCancels = new ArrayList<>();
+        for (String fields : List.of("11=superseded|530=7", "11=all|530=7", "11=one|530=1|55=BOND")) {
+            session.receiveRequest("q", fields);
+            massCancels.add(session.takeRequest(MassCancel.class));
+            session.acceptMassCancel(massCancels.getLast());
+            session.expectMessages("35=r");
+        }
+
+        session.restartGateway();
+
+        assertThat(session.takeRequest(MassCancel.class)).isEqualTo(massCancels.get(1));
+        assertThat(session.takeRequest(MassCancel.class)).isEqualTo(massCancels.get(2));
+        session.rejectRequest(massCancels.get(1), Reason.UNAVAILABLE);
+        session.expectNoRequest();
+        session.expectMessages();
     }
 
     /** The client library rejects every unanswered request in one of these ways when its session ends. */
