@@ -25,6 +25,7 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Violation;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -57,6 +58,7 @@ public final class SessionChecker implements SessionListener {
             EnumSet.of(ReportType.SUSPENDED, ReportType.RESUMED, ReportType.IN_DOUBT);
 
     private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
+    private final List<ResendChecker> resendCheckers = new ArrayList<>();
     private final Set<EventId> reportedIds = new HashSet<>();
 
     private final long[][] confirmedPositions = createPositionTable();
@@ -68,6 +70,7 @@ public final class SessionChecker implements SessionListener {
     private long[][] seenPositions = createPositionTable();
 
     private long[][] reportedPositions = createPositionTable();
+    private Consumer<Report> reportObserver = _ -> {};
     private long firstIdOfSession;
     private int seenResetCount;
     private boolean hasMissedReports;
@@ -87,6 +90,17 @@ public final class SessionChecker implements SessionListener {
         firstIdOfSession = firstIdOfSession == 0 ? request.requestId() : firstIdOfSession;
         checkers.recordRequest(tracked, firstIdOfSession);
         return tracked;
+    }
+
+    /** Returns the listener for another session that resends {@code requests}. The client is then owed their outcomes too. */
+    public ResendChecker trackResends(List<Request> requests) {
+        requests.forEach(request -> recorder.recordOccurrence("resend.requests", accountId, request));
+        resendCheckers.add(new ResendChecker(recorder, requests));
+        return resendCheckers.getLast();
+    }
+
+    public void setReportObserver(Consumer<Report> observer) {
+        reportObserver = observer;
     }
 
     /** Returns the check for the cursor that answers a read of {@code shard} which is sent now. */
@@ -172,6 +186,7 @@ public final class SessionChecker implements SessionListener {
             checkReportedEvent(report);
         }
         addReport(report);
+        reportObserver.accept(report);
     }
 
     private void addReport(Report report) {
@@ -268,8 +283,11 @@ public final class SessionChecker implements SessionListener {
 
     /** Describes an answer, report or confirmation that the client is still owed, if there is one. */
     Optional<String> findMissingDelivery(boolean expectsConfirmations) {
-        if (hasMissedReports) {
-            return Optional.empty();
+        Optional<String> missingOutcome = resendCheckers.stream()
+                .flatMap(checker -> checker.findMissingOutcome().stream())
+                .findFirst();
+        if (missingOutcome.isPresent() || hasMissedReports) {
+            return missingOutcome;
         }
         for (TrackedRequest<?> tracked : requestsById.values()) {
             if (tracked.getRequest() instanceof Order

@@ -81,7 +81,7 @@ public final class TrackedRequest<R extends Request> {
     }
 
     /** A cancel follows its session from site to site, so any site may have been the one that accepted it. */
-    boolean mayHaveReachedLostSite() {
+    public boolean mayHaveReachedLostSite() {
         return request.isCancel()
                 ? IntStream.range(0, NodeId.MAX_SITE_COUNT).anyMatch(isSiteLost)
                 : isSiteLost.test(site);

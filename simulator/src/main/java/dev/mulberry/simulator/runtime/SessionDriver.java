@@ -5,6 +5,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCodecs;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
@@ -27,9 +28,15 @@ public final class SessionDriver {
     private boolean isReading = true;
 
     public SessionDriver(Cluster cluster, int site, String account, SessionListener listener) {
+        this(cluster, site, account, listener, ResumeToken.PRESENT);
+    }
+
+    public SessionDriver(Cluster cluster, int site, String account, SessionListener listener, ResumeToken token) {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
-        SessionOptions options = SessionOptions.of(account, Cluster.SECRET).withConnectTimeout(Duration.ofHours(1));
+        SessionOptions options = SessionOptions.of(account, Cluster.SECRET)
+                .withConnectTimeout(Duration.ofHours(1))
+                .withResumeToken(token);
         if (cluster.getSettings().nodeSettings().fastFailureDetection()) {
             options = options.withFailoverTimeout(Duration.ofMillis(80));
         }
@@ -71,6 +78,14 @@ public final class SessionDriver {
     public Fault stopReading() {
         isReading = false;
         return () -> isReading = true;
+    }
+
+    public ResumeToken getResumeToken() {
+        return session.getResumeToken();
+    }
+
+    public void close() {
+        session.close();
     }
 
     public boolean isClosed() {

@@ -35,6 +35,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
                         losesSite ? List.<FaultKind>of() : operatorFaults.listRestrictionKinds(),
                         List.of(new FaultKind("request_burst", this::sendBurst)))
                 .flatMap(List::stream)
+                .map(this::addResend)
                 .toList();
         FaultGenerator faults = new FaultGenerator(simulation.getCluster(), choices, kinds);
         faults.start();
@@ -59,6 +60,19 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
             new RetirementFaults(simulation, choices).sendFailingCommands();
         }
         siteLoss.loseSite();
+    }
+
+    /** Follows the end of each fault, and so every kind of restart, with resent requests. */
+    private FaultKind addResend(FaultKind kind) {
+        return new FaultKind(kind.name(), () -> {
+            Fault fault = kind.injector().get();
+            return fault == null
+                    ? null
+                    : () -> {
+                        fault.heal();
+                        workload.resendRequests();
+                    };
+        });
     }
 
     private Fault sendBurst() {

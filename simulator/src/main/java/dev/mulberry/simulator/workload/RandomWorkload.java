@@ -85,6 +85,16 @@ public final class RandomWorkload {
         IntStream.range(0, requestCount).forEach(_ -> sendRequest());
     }
 
+    /** Has every client resend its requests of unknown outcome, and every third restart and resend its recent ones. */
+    public void resendRequests() {
+        for (SimulatedClient client : clients) {
+            if (random.nextInt(3) == 0) {
+                client.resendAfterRestart();
+            }
+            client.resendUnknownRequests();
+        }
+    }
+
     private void sendAndReschedule() {
         if (isRunning) {
             sendRequest();

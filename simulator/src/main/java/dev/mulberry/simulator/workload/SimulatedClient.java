@@ -17,12 +17,16 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.check.ResendChecker;
 import dev.mulberry.simulator.check.SessionChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SessionDriver;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -35,6 +39,10 @@ public final class SimulatedClient {
 
     private static final int BOOK_DEPTH = 5;
 
+    private static final Duration RESEND_CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private final ApplicationStore store = new ApplicationStore();
+    private final Cluster cluster;
     private final Account account;
     private final SessionChecker checker;
     private final IntFunction<SessionDriver> driverFactory;
@@ -46,12 +54,18 @@ public final class SimulatedClient {
 
     public SimulatedClient(
             Cluster cluster, Account account, String siteName, SessionChecker checker, Instrument defaultInstrument) {
+        this.cluster = cluster;
         this.checker = checker;
         this.defaultInstrument = defaultInstrument;
         this.account = account;
         site = NodeId.parseSiteName(siteName);
         driverFactory = siteId -> new SessionDriver(cluster, siteId, account.name(), checker);
         driver = driverFactory.apply(site);
+        checker.setReportObserver(report -> {
+            if (!report.terminal() && !report.maker()) {
+                store.addToken(driver.getResumeToken());
+            }
+        });
     }
 
     public Account getAccount() {
@@ -85,6 +99,7 @@ public final class SimulatedClient {
         TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
         getDriver().sendRequest(tracked.getRequest());
         lastRequest = tracked;
+        store.addRequest(tracked);
         return tracked;
     }
 
@@ -92,6 +107,7 @@ public final class SimulatedClient {
     public <R extends Request> TrackedRequest<R> repeat(TrackedRequest<R> original) {
         TrackedRequest<R> tracked = checker.trackRequest(original.getRequest(), site);
         getDriver().sendRequest(original.getRequest());
+        store.addRequest(tracked);
         return tracked;
     }
 
@@ -103,6 +119,44 @@ public final class SimulatedClient {
                 && lastRequest.getReports().stream().anyMatch(Report::terminal)) {
             repeat(lastRequest);
             lastRequest = null;
+        }
+    }
+
+    /** Sends again, in the same session, the recent requests that have ended as {@code OUTCOME_UNKNOWN} without a report. */
+    void resendUnknownRequests() {
+        store.listResendableRequests(site).stream()
+                .filter(tracked -> tracked.getReports().isEmpty())
+                .forEach(this::repeat);
+    }
+
+    /** Sends the recent requests again from a new session, which resumes from the present or from the middle of an answer. */
+    void resendAfterRestart() {
+        List<TrackedRequest<?>> originals = store.listResendableRequests(site);
+        if (originals.isEmpty()) {
+            return;
+        }
+        store.addToken(driver.getResumeToken());
+        List<Request> requests =
+                originals.stream().<Request>map(TrackedRequest::getRequest).toList();
+        ResendChecker resendChecker = checker.trackResends(requests);
+        SessionDriver session = new SessionDriver(
+                cluster,
+                site,
+                account.name(),
+                resendChecker,
+                store.chooseToken(cluster.getScheduler().getRandom()));
+        requests.forEach(session::sendRequest);
+        scheduleClose(
+                session,
+                () -> resendChecker.findMissingOutcome().isEmpty()
+                        || originals.stream().anyMatch(TrackedRequest::mayHaveReachedLostSite));
+    }
+
+    private void scheduleClose(SessionDriver session, BooleanSupplier condition) {
+        if (condition.getAsBoolean()) {
+            session.close();
+        } else {
+            cluster.getScheduler().schedule(RESEND_CHECK_INTERVAL, () -> scheduleClose(session, condition));
         }
     }
 

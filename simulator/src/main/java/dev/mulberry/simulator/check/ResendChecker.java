@@ -1,0 +1,82 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.simulator.runtime.Recorder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the session of a restarted application, which resends requests that ran or may have run. None is refused as having
+ * changed nothing, and each gets {@code OUTCOME_UNKNOWN} or its outcome with all fills.
+ */
+public final class ResendChecker implements SessionListener {
+    private final Map<Request, List<Report>> reportsByOpenRequest = new LinkedHashMap<>();
+    private final Recorder recorder;
+
+    ResendChecker(Recorder recorder, List<Request> requests) {
+        this.recorder = recorder;
+        requests.forEach(request -> reportsByOpenRequest.put(request, new ArrayList<>()));
+    }
+
+    public Optional<String> findMissingOutcome() {
+        return reportsByOpenRequest.entrySet().stream()
+                .findFirst()
+                .map(entry -> "no complete outcome of the resend of " + entry);
+    }
+
+    @Override
+    public void onReport(Report report) {
+        reportsByOpenRequest.forEach((request, reports) -> {
+            boolean endsOrder =
+                    request instanceof Order && report.type() == ReportType.CANCELLED && report.reason() == Reason.NONE;
+            if (request.requestId() == (endsOrder ? report.targetRequestId() : report.requestId())
+                    && !reports.contains(report)) {
+                reports.add(report);
+            }
+        });
+        if (reportsByOpenRequest.entrySet().removeIf(entry -> isOutcome(entry.getKey(), entry.getValue()))) {
+            recorder.recordOccurrence("resend.outcomes", report);
+        }
+    }
+
+    @Override
+    public void onRepeatedAnswer(Report report) {
+        recorder.recordOccurrence("resend.repeated_answers", report);
+        onReport(report);
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        recorder.recordOccurrence("resend." + reason, request, detail);
+        List<Report> reports = reportsByOpenRequest.remove(request);
+        boolean isVoidOrder = reason == Reason.HISTORY_LOST && (reports == null || !reports.isEmpty());
+        require(reason == Reason.OUTCOME_UNKNOWN || isVoidOrder, "resend was refused as %s: %s", reason, request);
+    }
+
+    @Override
+    public void onClosed(@Nullable MulberryException cause) {
+        reportsByOpenRequest.clear();
+    }
+
+    private static boolean isOutcome(Request request, List<Report> reports) {
+        long filledQuantity = reports.stream()
+                .filter(Report::isFill)
+                .mapToLong(Report::quantity)
+                .sum();
+        return reports.stream()
+                .anyMatch(report -> (report.terminal() || report.type() == ReportType.RESTING)
+                        && (!(request instanceof Order) || filledQuantity >= report.filledQuantity()));
+    }
+}
