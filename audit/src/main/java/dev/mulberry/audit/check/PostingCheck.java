@@ -8,7 +8,6 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +29,8 @@ final class PostingCheck {
     /** Fills that traders were told of, and that were then lost with their site. */
     private long voidFilledQuantity;
 
-    private final List<Long> voidAmendQuantities = new ArrayList<>();
+    /** By request id, the totals of the amends that a lost home may have executed, until a survivor executes them. */
+    private final Map<Long, Long> voidAmendQuantities = new HashMap<>();
 
     /** The lowest total that any request named, and so a lower bound of the total before each amend. */
     private long minRequestedQuantity;
@@ -54,7 +54,7 @@ final class PostingCheck {
                 PostingCheck check = Objects.requireNonNull(checksById.get(amend.targetRequestId()));
                 check.minRequestedQuantity = Math.min(check.minRequestedQuantity, amend.quantity());
                 if (check.mayBeLostWithHome(trace)) {
-                    check.voidAmendQuantities.add(amend.quantity());
+                    check.voidAmendQuantities.put(amend.requestId(), amend.quantity());
                 }
             }
         }
@@ -82,9 +82,10 @@ final class PostingCheck {
 
     /** Returns the most that the posts and amends which were lost with their site can have added. Only void fills can have used it. */
     private long computeVoidIssuedQuantity() {
-        long increase = voidAmendQuantities.stream()
+        long increase = voidAmendQuantities.values().stream()
                 .mapToLong(quantity -> quantity - minRequestedQuantity)
-                .sum();
+                .max()
+                .orElse(0);
         return increase + (mayBeLostWithHome(posting) ? ((Post) posting.getRequest()).quantity() : 0);
     }
 
@@ -96,6 +97,9 @@ final class PostingCheck {
                 voidFilledQuantity += report.isFill() ? report.quantity() : 0;
             } else {
                 applyReport(report, tracesById);
+                if (report.type() == ReportType.AMENDED && voidAmendQuantities.remove(report.requestId()) != null) {
+                    voidIssuedQuantity = computeVoidIssuedQuantity();
+                }
             }
             long unavailableQuantity = Math.max(inDoubtQuantity, voidFilledQuantity - voidIssuedQuantity);
             verifyRule(Rule.NO_OVERSELL, filledQuantity + unavailableQuantity <= finalQuantity, report);

@@ -44,17 +44,46 @@ class PostingCheckTest extends CheckFixture {
             boolean forwarded, long fillQuantity, boolean valid) {
         Post post = builder.addPosting(SITE_C, 10);
         if (forwarded) {
-            Amend amend = builder.sendRequest(builder.dealer, SITE_A, Amend.ofQuantity(++builder.nowNanos, post, 12));
-            builder.addDealerReport(
-                    SITE_A,
-                    ReportType.AMEND_PENDING,
-                    amend.requestId(),
-                    post.requestId(),
-                    12,
-                    Protocol.UNKNOWN_QUANTITY);
+            forwardAmend(post, 12);
         }
         builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, fillQuantity), post));
 
         assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!valid);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, true", "61, false"})
+    void countsAnIncreaseOnceIfTheNewHomeExecutesItToo(long survivingQuantity, boolean valid) {
+        Post post = builder.addPosting(SITE_C, 90);
+        Amend amend = forwardAmend(post, 1000);
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, 940), post));
+        builder.addDealerReport(
+                SITE_A, ReportType.AMENDED, amend.requestId(), post.requestId(), 1000, Protocol.UNKNOWN_QUANTITY);
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, survivingQuantity), post);
+
+        assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!valid);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true", "1001, false"})
+    void countsOnlyTheLargestOfSeveralVoidTotals(long voidQuantity, boolean valid) {
+        Post post = builder.addPosting(SITE_C, 90);
+        forwardAmend(post, 1000);
+        forwardAmend(post, 1000);
+        builder.retireSite(builder.addUnshippedFill(SITE_C, builder.sendOrder(SITE_C, voidQuantity), post));
+
+        assertThat(builder.findViolatedRules().contains(Rule.NO_OVERSELL)).isEqualTo(!valid);
+    }
+
+    private Amend forwardAmend(Post post, long quantity) {
+        Amend amend = builder.sendRequest(builder.dealer, SITE_A, Amend.ofQuantity(++builder.nowNanos, post, quantity));
+        builder.addDealerReport(
+                SITE_A,
+                ReportType.AMEND_PENDING,
+                amend.requestId(),
+                post.requestId(),
+                quantity,
+                Protocol.UNKNOWN_QUANTITY);
+        return amend;
     }
 }

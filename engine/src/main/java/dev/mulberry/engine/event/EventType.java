@@ -159,6 +159,8 @@ public enum EventType {
     RESUMED(20, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE),
     /** The home reports the total QUANTITY of the posting that retired sites held. */
     IN_DOUBT(21, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
+    /** Moves QUANTITY from the origin's share into doubt: the preceding AMENDED issued it, and a lost home may have done so too. */
+    INCREASE_IN_DOUBT(33, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
     /**
      * Asks each site for QUANTITY_A to _C of postings on SIDE at PRICE or better, for an order that has QUANTITY left
      * and can use no less than MIN_QUANTITY.

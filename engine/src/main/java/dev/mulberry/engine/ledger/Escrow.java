@@ -250,6 +250,11 @@ public final class Escrow {
         verifyAndIndex(posting);
     }
 
+    void moveShareIntoDoubt(int posting, int site, long quantity) {
+        moveBalance(posting, SHARES + site, IN_DOUBT, quantity);
+        setFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED, true);
+    }
+
     /** Applies an AMENDED or REPRICED event of the home. */
     void amendPosting(int posting, int home, Event amended) {
         long increase = 0;

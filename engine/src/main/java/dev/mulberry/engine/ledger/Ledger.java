@@ -62,11 +62,21 @@ final class Ledger {
                 }
             }
             case IN_DOUBT -> setFlag(event, Postings.FLAG_IN_DOUBT_UNREPORTED, false);
+            case INCREASE_IN_DOUBT ->
+                escrow.moveShareIntoDoubt(
+                        requirePosting(
+                                event,
+                                event.getAccountId(),
+                                event.getRequestId(),
+                                event.getInt(EventField.POSTING_SITE)),
+                        origin,
+                        event.get(EventField.QUANTITY));
             case TRANSFER -> applyItems(origin, index, event);
             case PARK, RELEASE, ROLLOVER, FENCE_VOTE -> applyReserveEvent(origin, index, event);
             case SITE_RETIRED -> {
                 if (state.membership().applyRetireVote(origin, event.getInt(EventField.SITE))) {
                     reserves.applyClosure(event.getInt(EventField.SITE));
+                    pending.queueInheritedAmends();
                 }
             }
             case SITE_JOINED ->

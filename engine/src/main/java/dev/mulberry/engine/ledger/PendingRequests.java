@@ -15,6 +15,8 @@ import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /**
  * The cancels and amends that have no final answer, keyed by their target. Every site keeps all of them, so that a
@@ -23,6 +25,9 @@ import java.util.Arrays;
  * <p>At most a reduction and one other request have the key of their target. {@link PendingOverflow} tracks the rest.
  */
 public final class PendingRequests extends RequestRows {
+    /** From this version, a new home allows for what its lost predecessor may have done, and keeps the order of its amends. */
+    public static final int INHERITANCE_RULES_VERSION = 5;
+
     public static final int KIND_CANCEL = 1;
 
     /** An amend that its posting's home has not executed yet. */
@@ -70,6 +75,9 @@ public final class PendingRequests extends RequestRows {
     /** The set of sites whose last acknowledgement may cover requests that are still in {@link #waitQueues}. */
     private int unfinishedAcknowledgements;
 
+    /** 1 from the moment at which inherited amends enter {@link #reviewQueue} until it is empty. */
+    private long inheritedBacklog;
+
     /** Holds each live request at most once. */
     private final RowQueue reviewQueue;
 
@@ -94,6 +102,7 @@ public final class PendingRequests extends RequestRows {
                 "pendingRequests.unfinishedAcknowledgements",
                 () -> unfinishedAcknowledgements,
                 value -> unfinishedAcknowledgements = (int) value);
+        store.addScalar("pendingRequests.inheritedBacklog", () -> inheritedBacklog, value -> inheritedBacklog = value);
         reviewQueue = new RowQueue(store, "pendingRequests.reviewQueue", 1);
         Arrays.setAll(waitQueues, index -> new RowQueue(store, "pendingRequests.waitQueues" + index, WAIT_WIDTH));
     }
@@ -170,6 +179,17 @@ public final class PendingRequests extends RequestRows {
                 table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
     }
 
+    /** Returns whether the site that had to give the next answer is lost. It may have given one that no survivor holds. */
+    public boolean isInherited(int request) {
+        return controls.getRulesVersion() >= INHERITANCE_RULES_VERSION
+                && transitions.hasClosure(table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
+    }
+
+    /** Returns whether a new amend that ran at once could overtake an inherited one. */
+    public boolean hasInheritedBacklog() {
+        return inheritedBacklog != 0;
+    }
+
     /** Returns the set of sites that are known to have applied the request's event. */
     public int getAcknowledgingSites(int request) {
         return logs.getAcknowledgingSites(table.getInt(request, ORIGIN), table.get(request, INDEX));
@@ -239,11 +259,31 @@ public final class PendingRequests extends RequestRows {
             return NO_ROW;
         }
         int request = (int) reviewQueue.removeHead();
+        if (reviewQueue.isEmpty()) {
+            inheritedBacklog = 0;
+        }
         if (!isLive(request) || !hasFlag(request, FLAG_REVIEW_QUEUED)) {
             return NO_ROW;
         }
         setFlag(request, FLAG_REVIEW_QUEUED, false);
         return getOwner(request) == localSite ? request : NO_ROW;
+    }
+
+    /** Queues the amends that a closure has passed to this site: the started reductions, and then the others in log order. */
+    void queueInheritedAmends() {
+        IntStream.rangeClosed(NO_ROW + 1, getLastRow())
+                .filter(request -> isLive(request)
+                        && getKind(request) != KIND_CANCEL
+                        && isInherited(request)
+                        && getOwner(request) == localSite)
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(request -> getKind(request) != KIND_REDUCTION)
+                        .thenComparingLong(this::getTimestamp)
+                        .thenComparingLong(request -> table.get(request, INDEX)))
+                .forEachOrdered(request -> {
+                    queueReview(request);
+                    inheritedBacklog = 1;
+                });
     }
 
     int add(int kind, int origin, long index, int owner, Event event) {

@@ -25,6 +25,9 @@ import dev.mulberry.protocol.RequestIdOrder;
  *
  * <p>A reduction that the home's share does not cover freezes the posting. A site that has acknowledged the freeze leaves
  * its share alone and releases its reserve into it, so the home can then retire from that share directly.
+ *
+ * <p>A lost home may have executed the amends that its successor inherits, and sold what they issued. The successor puts such an
+ * increase in doubt.
  */
 final class Amends {
     private static final int SOLD_OUT_RULES_VERSION = 4;
@@ -71,12 +74,12 @@ final class Amends {
         }
         escrow.applyTransitions(posting);
         postings.setExpectedPosting(posting);
-        executeOrForward(amend, posting);
+        executeOrForward(amend, posting, /* isInherited= */ false);
     }
 
     /** Executes an amend that another site forwarded. */
     void reviewForwarded(int row, Request amend) {
-        executeOrForward(amend, findTarget(row, amend));
+        executeOrForward(amend, findTarget(row, amend), pending.isInherited(row));
     }
 
     /** Makes a pending reduction final once the frozen shares cover it. */
@@ -120,22 +123,34 @@ final class Amends {
                 amend.accountId, amend.targetRequestId, amend.instrumentId, postings.getPostingSite(posting));
     }
 
-    private void executeOrForward(Request amend, int posting) {
+    private void executeOrForward(Request amend, int posting, boolean isInherited) {
         Reason reason = closeIfSoldOut(amend, posting) ? Reason.TARGET_CLOSED : checkTarget(amend, posting);
         if (reason != Reason.NONE) {
             amend.reject(log, reason);
-        } else if (postings.getHome(posting) != localSite) {
+        } else if (postings.getHome(posting) != localSite
+                || (amend.pendingTimestamp == Request.NOT_PENDING && pending.hasInheritedBacklog())) {
             log.append(beginPending(amend, EventType.AMEND_REQUESTED, posting)
                     .set(EventField.SITE, postings.getHome(posting)));
         } else if (amend.quantity == Protocol.UNCHANGED) {
             log.append(beginFinal(amend, EventType.REPRICED, posting)
                     .set(EventField.QUANTITY, escrow.getPostedQuantity(posting)));
+        } else if (isInherited && exceedsPendingReduction(amend, posting)) {
+            amend.reject(log, Reason.SITE_RETIRED);
         } else {
+            long increase = amend.quantity - escrow.getPostedQuantity(posting);
             supersedeReduction(amend, posting);
             if (!tryAmendTotal(amend, posting, Sites.toSet(localSite))) {
                 log.append(beginPending(amend, EventType.REDUCTION_STARTED, posting));
+            } else if (isInherited && increase > 0) {
+                maintenance.putIncreaseInDoubt(posting, increase);
             }
         }
+    }
+
+    /** The lost home may have completed the reduction, and then issued the survivors' frozen shares to itself for {@code amend}. */
+    private boolean exceedsPendingReduction(Request amend, int posting) {
+        return postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)
+                && amend.quantity > pending.getQuantity(findReduction(amend, posting));
     }
 
     private Reason checkTarget(Request amend, int posting) {
@@ -174,6 +189,9 @@ final class Amends {
 
     /** Logs the final answer and returns true, unless more must be retired than the shares of {@code sites} hold. */
     private boolean tryAmendTotal(Request amend, int posting, int sites) {
+        if (state.controls().getRulesVersion() >= PendingRequests.INHERITANCE_RULES_VERSION) {
+            maintenance.reportInDoubtQuota(posting);
+        }
         long total = Math.max(amend.quantity, escrow.getFilled(posting) + escrow.getInDoubt(posting));
         long excess = Math.max(0, escrow.getPostedQuantity(posting) - total);
         Event amended = beginFinal(amend, EventType.AMENDED, posting).set(EventField.QUANTITY, total);

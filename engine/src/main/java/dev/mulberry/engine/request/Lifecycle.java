@@ -265,9 +265,28 @@ public final class Lifecycle {
     }
 
     private void reviewPosting(int posting) {
-        if (posting != NO_ROW) {
+        if (posting == NO_ROW) {
+            return;
+        }
+        state.escrow().applyTransitions(posting);
+        if (isSuspendedPermanently(posting)) {
+            request.reset(
+                    postings.getAccountId(posting),
+                    0,
+                    postings.getInstrumentId(posting),
+                    postings.getRequestId(posting));
+            cancels.cancelPosting(request, posting);
+        } else {
             maintenance.reviewPosting(posting);
         }
+    }
+
+    /** Returns whether the posting may trade only in contact with a site that is retired. That site may have accepted its cancel. */
+    private boolean isSuspendedPermanently(int posting) {
+        return state.controls().getRulesVersion() >= PendingRequests.INHERITANCE_RULES_VERSION
+                && postings.getSuspendAfterMillis(posting) > 0
+                && postings.getHome(posting) != postings.getPostingSite(posting)
+                && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED);
     }
 
     private void reviewPendingRequest(int row) {

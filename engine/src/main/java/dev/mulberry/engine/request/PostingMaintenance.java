@@ -96,6 +96,12 @@ final class PostingMaintenance {
         }
     }
 
+    /** Moves {@code quantity} of this site's share into doubt, and tells the dealer. */
+    void putIncreaseInDoubt(int posting, long quantity) {
+        log.append(beginEvent(EventType.INCREASE_IN_DOUBT, posting).set(EventField.QUANTITY, quantity));
+        reportInDoubtQuota(posting);
+    }
+
     private void releaseReserve(int posting) {
         if (escrow.getReleasableReserve(posting) > 0 && mover.releaseReserve(posting, localSite, Long.MAX_VALUE) == 0) {
             awaitUsableReserve();

@@ -4,6 +4,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.runtime.Violation;
@@ -128,8 +129,7 @@ final class EscrowChecker {
                 filled,
                 quantity,
                 cause);
-        long maxQuantity =
-                findMaxLimit(posting, logs::mustSurvive) + findMaxLimit(posting, Predicate.not(logs::mustSurvive));
+        long maxQuantity = findMaxLimit(posting, logs::mustSurvive) + computeVoidIssuedQuantity(posting);
         long accepted = sumFills(posting, _ -> true);
         require(
                 accepted <= maxQuantity,
@@ -137,6 +137,22 @@ final class EscrowChecker {
                 accepted,
                 maxQuantity,
                 cause);
+    }
+
+    /** Returns the most that requests can have added which ran only at a lost site. One that also ran at a survivor counts once. */
+    private long computeVoidIssuedQuantity(Posting posting) {
+        long voidQuantity = findMaxLimit(
+                posting,
+                source -> !logs.mustSurvive(source)
+                        && source.event().getType() != EventType.CANCELLED
+                        && posting.limits.stream()
+                                .noneMatch(other -> logs.mustSurvive(other.source)
+                                        && other.source.event().getRequestId()
+                                                == source.event().getRequestId()));
+        long baseQuantity = logs.mustSurvive(posting.limits.getFirst().source)
+                ? posting.limits.stream().mapToLong(Limit::quantity).min().orElseThrow()
+                : 0;
+        return Math.max(0, voidQuantity - baseQuantity);
     }
 
     /** A site that was retired while it still runs continues from its own events, which the others never see. */

@@ -65,6 +65,20 @@ class CheckersTest {
     }
 
     @Test
+    void increaseThatALostSiteAndItsSuccessorBothSellIsCaught() {
+        postThirtyPerSite();
+        logs.declareSiteLost(2);
+        Event increase = createDealerEvent(EventType.AMENDED)
+                .set(EventField.REQUEST_ID, 2)
+                .set(EventField.QUANTITY, 1000);
+        escrow.checkCommit(commitEvent(2, increase));
+        escrow.checkCommit(commitEvent(2, createFill(940)));
+        escrow.checkCommit(commitEvent(0, increase));
+        escrow.checkCommit(commitEvent(0, createFill(60)));
+        assertViolation("1001 of 1000", () -> escrow.checkCommit(commitEvent(0, createFill(1))));
+    }
+
+    @Test
     void fillAfterAFinalCancelIsCaught() {
         postThirtyPerSite();
         escrow.checkCommit(commitEvent(0, createDealerEvent(EventType.CANCELLED)));
