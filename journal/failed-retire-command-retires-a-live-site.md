@@ -23,5 +23,9 @@ exiting with 1. `status` offers `site retire` only if both other sites can vote.
 `statusAdvisesAReplacementOnlyOnceTheSurvivorsHoldTheRetiredLog` and `consentBindsASiteUntilItLearnsThatTheCommandFailed`. Random seeds send
 such commands too (`RetirementFaults`).
 
+Two seeds failed when that fault was new. It healed its cut after 30 s, while the nodes of a site that kept losing power were still repeating the command. The
+library had reported `UNAVAILABLE` by then, which was untrue: an unanswered operator command now fails with `OUTCOME_UNKNOWN`
+(`unansweredCommandHasAnUnknownOutcome`). The fault keeps its cut until every command is refused or its last copy has expired.
+
 **Cost.** Availability. A retirement needs a leader with a valid clock for every shard at both survivors, their direct link, and this release at both.
 If the operator's site is lost for good in the round trip after the consent, it cannot be retired, just as if it had been lost a moment later.

@@ -10,6 +10,9 @@ survivors could vote.
 **Fix.** A site is healthy if, in every shard, any other site finds it so. That also covers a survivor that is cut off or has no valid clock. The nodes
 refuse a retirement, even with `--force`, unless every shard of both survivors can log events.
 
+The first fix trusted a leader that had not been answered yet, and so did not know of the rollback. Leader changes showed that, at the
+other sites as well as at its own. Each leader must now be in direct contact with the other survivor, and keeps its last status until a new leader there answers.
+
 **Tests.** `RetirementDecisionScenarioTest.rolledBackSiteIsNoSurvivor` and `SiteLinkReportTest`.
 
 **Cost.** `--force` is also needed for a site that only one survivor finds healthy.

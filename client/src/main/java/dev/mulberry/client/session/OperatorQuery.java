@@ -16,6 +16,7 @@ final class OperatorQuery extends Query<String> {
     private final String command;
     private final byte[] body;
     private final ByteArrayOutputStream response = new ByteArrayOutputStream();
+    private boolean isSent;
 
     OperatorQuery(String command, byte[] body) {
         this.command = command;
@@ -29,6 +30,7 @@ final class OperatorQuery extends Query<String> {
     @Override
     void encodeQuery(long queryId, Cursors cursors, FrameWriter writer) {
         response.reset();
+        isSent = true;
         int offset = 0;
         do {
             int length = Math.min(Protocol.MAX_CHUNK_BYTES, body.length - offset);
@@ -40,6 +42,12 @@ final class OperatorQuery extends Query<String> {
                     .putBody(body, offset, length));
             offset += length;
         } while (offset < body.length);
+    }
+
+    /** A node that has the command goes on repeating it after the session has stopped waiting. */
+    @Override
+    Reason getTimeoutReason() {
+        return isSent ? Reason.OUTCOME_UNKNOWN : Reason.UNAVAILABLE;
     }
 
     /** The node has already repeated the command for its own timeout. */

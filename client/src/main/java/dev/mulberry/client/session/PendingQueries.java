@@ -136,13 +136,14 @@ final class PendingQueries {
             if (nowNanos < oldest.getValue()) {
                 return oldest.getValue();
             }
-            MulberryException lastRejection = Objects.requireNonNull(queriesById.get(oldest.getKey())).lastRejection;
+            Query<?> query = Objects.requireNonNull(queriesById.get(oldest.getKey()));
+            MulberryException lastRejection = query.lastRejection;
             failQuery(
                     oldest.getKey(),
                     lastRejection != null
                             ? lastRejection
                             : new MulberryException(
-                                    Reason.UNAVAILABLE, "no answer within " + timeout.toMillis() + " ms"));
+                                    query.getTimeoutReason(), "no answer within " + timeout.toMillis() + " ms"));
         }
         return Long.MAX_VALUE;
     }

@@ -35,6 +35,11 @@ public abstract class Query<T> {
                 || (reason == Reason.HISTORY_LOST && (lastRejection == null || lastRejection.getReason() != reason));
     }
 
+    /** Returns the reason with which the query fails if no answer arrives. */
+    Reason getTimeoutReason() {
+        return Reason.UNAVAILABLE;
+    }
+
     /** Returns whether the query stays open after its first answer. */
     boolean isSubscription() {
         return false;

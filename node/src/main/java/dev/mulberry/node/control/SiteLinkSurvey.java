@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
     /** Returns the reason why the other two sites cannot close the logs of {@code target} now, if there is one. */
     Optional<String> findRetirementObstacle(int target) {
-        return findVoteObstacle(Sites.getFirstPeer(target)).or(() -> findVoteObstacle(Sites.getSecondPeer(target)));
+        int first = Sites.getFirstPeer(target);
+        int second = Sites.getSecondPeer(target);
+        return findVoteObstacle(first, second).or(() -> findVoteObstacle(second, first));
     }
 
     boolean areLogsClosed(int site, int incarnation) {
@@ -20,11 +22,15 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
                 nodes.stream().flatMap(SiteLinkSurvey::streamLinks).toList(), shardCount, site, incarnation);
     }
 
-    private Optional<String> findVoteObstacle(int voter) {
+    /** A new leader learns of a rollback only from an answer of {@code otherVoter}, which a direct route implies. */
+    private Optional<String> findVoteObstacle(int voter, int otherVoter) {
         long votingShardCount = nodes.stream()
                 .filter(node -> node.clock().mayStamp())
                 .flatMap(SiteLinkSurvey::streamLinks)
-                .filter(link -> link.localSite() == voter && link.condition().isLocalLogValid())
+                .filter(link -> link.localSite() == voter
+                        && link.site() == otherVoter
+                        && link.route() == SiteLinkStatus.Route.DIRECT
+                        && link.condition().isLocalLogValid())
                 .map(SiteLinkStatus::shardId)
                 .distinct()
                 .count();
@@ -32,7 +38,8 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
                 ? Optional.empty()
                 : Optional.of("site " + NodeId.formatSiteName(voter) + " cannot vote on "
                         + (shardCount - votingShardCount) + " of " + shardCount
-                        + " shards: it is unreachable or rolled back, or has no leader or valid clock");
+                        + " shards: it is rolled back, or lacks a leader, a valid clock or a direct link to site "
+                        + NodeId.formatSiteName(otherVoter));
     }
 
     private static Stream<SiteLinkStatus> streamLinks(NodeStatus node) {

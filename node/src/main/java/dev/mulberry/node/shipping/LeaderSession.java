@@ -164,8 +164,15 @@ final class LeaderSession {
             proposeConfirmation();
             checkProposedBytes = shard.getProposedBytes();
         }
-        statusTable.publishStatuses(
-                shard.getShardId(), List.of(createStatus(peers[0], nowNanos), createStatus(peers[1], nowNanos)));
+        if (!isChangingLeader(links.first(), nowNanos) && !isChangingLeader(links.second(), nowNanos)) {
+            statusTable.publishStatuses(
+                    shard.getShardId(), List.of(createStatus(peers[0], nowNanos), createStatus(peers[1], nowNanos)));
+        }
+    }
+
+    /** The first heartbeat of a site's new leader is no answer. A status would show the direct route, but not a rollback that the site knows of. */
+    private boolean isChangingLeader(SiteLink link, long nowNanos) {
+        return link.isConnected(shard.getEngine(), nowNanos) && !link.hasAnswered();
     }
 
     /** The stable history ends at the confirmed index. It is logged, so that the next leader does not show less. */

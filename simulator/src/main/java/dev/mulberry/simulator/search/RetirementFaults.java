@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Retire commands that must fail, and commands that contradict each other, while trading and other faults go on. */
 final class RetirementFaults {
-    /** Exceeds the time for which a client and the nodes resend a command. */
-    private static final Duration COMMAND_LIFETIME = Duration.ofSeconds(30);
+    /** A client resends a command for 30 s, a node repeats the last copy for 20 s, and that copy runs for up to 16 s. */
+    private static final Duration COMMAND_LIFETIME = Duration.ofSeconds(66);
 
     private final Simulation simulation;
     private final RandomChoices choices;
@@ -39,9 +39,7 @@ final class RetirementFaults {
         String isolatedName = siteNames.getFirst();
         simulation.getCluster().getRecorder().recordOccurrence("fault.retirement_without_third_site", isolatedName);
         Fault cut = simulation.getNetwork().dropMessages(Links.around(isolatedName));
-        List<CompletableFuture<String>> results =
-                siteNames.stream().skip(1).map(this::sendCommand).toList();
-        scheduler.runUntil(() -> results.stream().allMatch(RetirementFaults::isRefused), COMMAND_LIFETIME);
+        runCommands(siteNames.subList(1, siteNames.size()));
         cut.heal();
         simulation.runFor(choices.chooseDuration(3000));
         require(
@@ -58,10 +56,8 @@ final class RetirementFaults {
             Fault cut = simulation.getNetwork().dropMessages(Links.between(siteNames.get(0), siteNames.get(1)));
             scheduler.schedule(choices.chooseDuration(8000), cut::heal);
         }
-        for (String targetName : siteNames.subList(0, choices.getRandom().nextInt(2, siteNames.size() + 1))) {
-            var _ = sendCommand(targetName);
-        }
-        if (scheduler.runUntil(() -> !listRetiredSites().isEmpty(), COMMAND_LIFETIME)) {
+        runCommands(siteNames.subList(0, choices.getRandom().nextInt(2, siteNames.size() + 1)));
+        if (!listRetiredSites().isEmpty()) {
             String retiredName = listRetiredSites().getFirst();
             simulation.getCluster().getRecorder().recordOccurrence("fault.opposite_retirement_decided", retiredName);
             simulation.declareSiteLost(retiredName);
@@ -72,6 +68,16 @@ final class RetirementFaults {
                     listRetiredSites(),
                     retiredName);
         }
+    }
+
+    /** Runs until a site is retired, or no copy of any command can succeed any more. */
+    private void runCommands(List<String> targetNames) {
+        List<CompletableFuture<String>> results =
+                targetNames.stream().map(this::sendCommand).toList();
+        scheduler.runUntil(
+                () -> results.stream().allMatch(RetirementFaults::isRefused)
+                        || !listRetiredSites().isEmpty(),
+                COMMAND_LIFETIME);
     }
 
     /** Sends the command once, to either of the other sites. */

@@ -8,6 +8,8 @@ import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -72,8 +74,8 @@ class RetirementDecisionScenarioTest extends Scenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"a", "b"})
-    void rolledBackSiteIsNoSurvivor(String operatorSite) {
+    @CsvSource({"a, true", "b, true", "a, false", "b, false"})
+    void rolledBackSiteIsNoSurvivor(String operatorSite, boolean isLeaderAnswered) {
         List<SimulatedNode> nodes = simulation.getNodes("b");
         List<MemoryFileSystem> oldDisks =
                 nodes.stream().map(node -> node.getDisk().copy()).toList();
@@ -81,11 +83,14 @@ class RetirementDecisionScenarioTest extends Scenario {
         runForMillis(300);
         simulation.declareSiteLost("b");
         nodes.forEach(node -> node.replaceDisk(oldDisks.get(nodes.indexOf(node))));
+        Fault shardCut = dropMessages(Links.oneWay("a c", "b")
+                .and(message -> !isLeaderAnswered && Address.getRole(message.destination()) == LoopRole.SHARD));
         nodes.forEach(SimulatedNode::start);
         runForMillis(4000);
 
         assertThatThrownBy(() -> simulation.awaitResult(sendRetireCommand(operatorSite, "c")))
-                .hasMessageContaining("site b cannot vote");
+                .hasMessageContaining("cannot vote");
+        shardCut.heal();
         runCommand("a", "site.retire", "b");
         assertLogCloses("c", "b");
 
@@ -118,6 +123,16 @@ class RetirementDecisionScenarioTest extends Scenario {
         destroySite("a");
         runCommand("c", "site.retire", "a");
         assertLogCloses("b", "a");
+    }
+
+    @Test
+    void unansweredCommandHasAnUnknownOutcome() {
+        CompletableFuture<String> command = sendRetireCommand("a", "c");
+        runForMillis(20);
+        simulation.getNodes("a").forEach(SimulatedNode::cutPower);
+        runForMillis(31_000);
+
+        assertThatThrownBy(command::join).hasMessageContaining("OUTCOME_UNKNOWN");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.testbed.record.Schedule;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,8 +71,8 @@ public final class VenueProvisioner {
                 command.get().join();
                 return;
             } catch (CompletionException e) {
-                boolean isTransient =
-                        e.getCause() instanceof MulberryException cause && Protocol.isTransient(cause.getReason());
+                boolean isTransient = e.getCause() instanceof MulberryException cause
+                        && (Protocol.isTransient(cause.getReason()) || cause.getReason() == Reason.OUTCOME_UNKNOWN);
                 if (!isTransient || System.nanoTime() - deadlineNanos > 0) {
                     throw e;
                 }
