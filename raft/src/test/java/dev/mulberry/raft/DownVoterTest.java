@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DownVoterTest {
     private static final long REGISTRATION_MILLIS = 800;
 
-    private final TestCluster cluster = TestCluster.startGroup(3);
+    private final TestCluster cluster = TestCluster.startGroup(3, 4);
 
     @Test
     void survivorsRegisterAfterACleanStopWhoseSocketsCloseLate() {
@@ -59,6 +59,43 @@ class DownVoterTest {
 
         assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty();
         assertThat(cluster.findLeader()).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail
+    void voterRestartsBetweenAPromotionAndTheRemovalOfTheDownVoter() {
+        getNode(3).kill();
+        RaftGroup leader = getNode(1).group;
+        cluster.runUntil(() -> leader.addLearner(4));
+        cluster.runUntil(() -> leader.promoteLearner(4));
+        cluster.commitCommand();
+
+        getNode(2).restartOn(getNode(2).disk);
+        cluster.runForMillis(5000);
+
+        assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty();
+    }
+
+    @Test
+    void twoAnswersAmongFourVotersDoNotCoverACommitOfTheEarlierThree() {
+        RaftGroup leader = getNode(1).group;
+        cluster.runUntil(() -> leader.addLearner(4));
+        cluster.runForMillis(500);
+        TestDisk oldDisk = getNode(2).disk.copyDurable();
+        cluster.isolate(1, 4);
+        assertThat(leader.promoteLearner(4)).isTrue();
+        cluster.awaitLeaderOtherThan(1);
+        long commandId = cluster.commitCommand();
+
+        getNode(2).restartOn(oldDisk);
+        cluster.healNetwork();
+        cluster.isolate(3);
+        cluster.runForMillis(5000);
+
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.healNetwork();
+        cluster.commitEverywhere();
+        assertThat(cluster.awaitLeader().commands).contains(commandId);
     }
 
     private void assertRecoversAfterCrash(int nodeId) {

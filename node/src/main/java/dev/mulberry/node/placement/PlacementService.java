@@ -105,8 +105,9 @@ public final class PlacementService implements LoopService {
             node.setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
         }
         if (control.getControlReplica().isLeader()) {
-            return pollSurvey(nowNanos);
+            return Math.min(pollSurvey(nowNanos), controlGroupExecutor.poll(nowNanos));
         }
+        controlGroupExecutor.onLeadershipLost();
         monitor = null;
         survey = null;
         takeWaiters().forEach(waiter -> waiter.cancel(false));

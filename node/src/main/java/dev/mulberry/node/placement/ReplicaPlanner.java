@@ -94,9 +94,16 @@ final class ReplicaPlanner {
             steps.add(group.createStep(Action.REMOVE_MEMBER, learnerId));
             return;
         }
-        loads.removeGroup(group, pickDepartingVoter(group));
+        int departingId = pickDepartingVoter(group);
+        loads.removeGroup(group, departingId);
         if (group.upToDateNodeIds().contains(learnerId)) {
             steps.add(group.createStep(Action.PROMOTE_LEARNER, learnerId));
+            if (!site.lacksVoters(group)
+                    && site.getNode(departingId).needsEvacuation()
+                    && !group.upToDateNodeIds().contains(departingId)) {
+                // While a group has a surplus voter that is down, no other voter can recover from a restart.
+                steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.raft.Configuration;
 import dev.mulberry.raft.RaftGroup;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
@@ -18,9 +19,18 @@ import org.agrona.DirectBuffer;
  * class keeps the group at its replica count or one member above it, and Raft refuses what would risk the majority.
  */
 final class StepExecutor implements ShardService {
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MAX_RETRY_COUNT = 200;
+
     private final NodeContext node;
     private final Supplier<RaftGroup> raftGroup;
     private final Runnable pollRequester;
+
+    /** A removal that arrives right after its promotion is retried until that has committed. */
+    private int departingId;
+
+    private int remainingRetryCount;
+    private long nextRetryNanos;
 
     StepExecutor(NodeContext node, Supplier<RaftGroup> raftGroup, Runnable pollRequester) {
         this.node = node;
@@ -31,6 +41,11 @@ final class StepExecutor implements ShardService {
     @Override
     public boolean listensAsFollower() {
         return false;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        remainingRetryCount = 0;
     }
 
     @Override
@@ -48,16 +63,29 @@ final class StepExecutor implements ShardService {
             return;
         }
         StepDecoder step = new StepDecoder().wrapAndApplyHeader(buffer, offset, header);
-        String outcome = performAction(step.action(), step.nodeId())
-                ? step.action().name().toLowerCase(Locale.ROOT)
-                : "refused";
+        boolean isPerformed = performAction(step.action(), step.nodeId());
+        departingId = step.nodeId();
+        remainingRetryCount = !isPerformed && step.action() == Action.REMOVE_MEMBER ? MAX_RETRY_COUNT : 0;
+        recordOutcome(step.action(), isPerformed);
+    }
+
+    private void recordOutcome(Action action, boolean isPerformed) {
+        String outcome = isPerformed ? action.name().toLowerCase(Locale.ROOT) : "refused";
         node.getCounters().getCounter("placement_steps_" + outcome).increment();
         pollRequester.run();
     }
 
     @Override
     public long poll(long nowNanos) {
-        return Loop.NO_DEADLINE;
+        if (remainingRetryCount > 0 && nowNanos >= nextRetryNanos) {
+            remainingRetryCount--;
+            nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            if (performAction(Action.REMOVE_MEMBER, departingId)) {
+                remainingRetryCount = 0;
+                recordOutcome(Action.REMOVE_MEMBER, /* isPerformed= */ true);
+            }
+        }
+        return remainingRetryCount > 0 ? nextRetryNanos : Loop.NO_DEADLINE;
     }
 
     private boolean performAction(Action action, int subjectId) {
