@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -45,7 +46,7 @@ public final class MulberryClient implements AutoCloseable {
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final InstrumentDirectory directory = new InstrumentDirectory();
 
-    private MulberryClient(SslContext sslContext, int threadCount) {
+    private MulberryClient(SslContext sslContext, Path revokedKeysFile, int threadCount) {
 
         eventLoopGroup = new MultiThreadIoEventLoopGroup(
                 threadCount,
@@ -53,7 +54,7 @@ public final class MulberryClient implements AutoCloseable {
                 Sockets.createIoHandlerFactory());
         Bootstrap bootstrap = new Bootstrap().channel(Sockets.getChannelType()).option(ChannelOption.TCP_NODELAY, true);
         for (int index = 0; index < threadCount; index++) {
-            loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext));
+            loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext, revokedKeysFile));
         }
     }
 
@@ -64,7 +65,8 @@ public final class MulberryClient implements AutoCloseable {
 
     /**
      * Creates a client that accepts only nodes whose certificate was issued by the authority in the PEM file and names the
-     * host that was dialled.
+     * host that was dialled. If the file {@code revoked-keys} is in the same directory, each connection reads it and refuses
+     * the keys that it lists.
      */
     public static MulberryClient create(Path authorityCertificateFile, int threadCount) throws IOException {
         if (threadCount < 1) {
@@ -76,7 +78,8 @@ public final class MulberryClient implements AutoCloseable {
                     .endpointIdentificationAlgorithm("HTTPS")
                     .protocols("TLSv1.3")
                     .build();
-            return new MulberryClient(sslContext, threadCount);
+            return new MulberryClient(
+                    sslContext, authorityCertificateFile.resolveSibling(RevokedKeysFile.NAME), threadCount);
         }
     }
 

@@ -9,6 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,16 +27,18 @@ final class SessionLoop {
     private final SingleThreadIoEventLoop eventLoop;
     private final Bootstrap bootstrap;
     private final SslContext sslContext;
+    private final Path revokedKeysFile;
     private final CallQueue calls;
     private final SessionTimers timers = new SessionTimers();
     private final SessionCodecs codecs = new SessionCodecs();
     private final Map<List<InetSocketAddress>, Integer> lastHomeIndexes = new ConcurrentHashMap<>();
 
-    SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext) {
+    SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext, Path revokedKeysFile) {
         this.eventLoop = (SingleThreadIoEventLoop) eventLoop;
         this.calls = new CallQueue(eventLoop);
         this.bootstrap = template.clone(eventLoop).resolver(BackgroundResolvers.SYSTEM);
         this.sslContext = sslContext;
+        this.revokedKeysFile = revokedKeysFile;
         eventLoop.scheduleWithFixedDelay(timers::pollDueSessions, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -81,7 +85,8 @@ final class SessionLoop {
 
             @Override
             public Connection openConnection(int nodeIndex, Listener listener) {
-                TlsConnection connection = new TlsConnection(nodeAddresses.get(nodeIndex), eventLoop, listener, driver);
+                TlsConnection connection =
+                        new TlsConnection(nodeAddresses.get(nodeIndex), revokedKeysFile, eventLoop, listener, driver);
                 connection.connect(bootstrap, sslContext);
                 return connection;
             }

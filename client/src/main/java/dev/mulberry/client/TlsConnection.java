@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.TlsHandover;
 import dev.mulberry.transport.TlsStream;
 import io.netty.bootstrap.Bootstrap;
@@ -13,11 +14,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoEventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import javax.net.ssl.SSLSession;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +34,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnection.class);
 
     private final InetSocketAddress address;
+    private final Path revokedKeysFile;
     private final IoEventLoop eventLoop;
     private final Connector.Listener listener;
     private final SessionDriver driver;
@@ -36,8 +42,14 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private @Nullable Channel channel;
     private @Nullable TlsStream stream;
 
-    TlsConnection(InetSocketAddress address, IoEventLoop eventLoop, Connector.Listener listener, SessionDriver driver) {
+    TlsConnection(
+            InetSocketAddress address,
+            Path revokedKeysFile,
+            IoEventLoop eventLoop,
+            Connector.Listener listener,
+            SessionDriver driver) {
         this.address = address;
+        this.revokedKeysFile = revokedKeysFile;
         this.eventLoop = eventLoop;
         this.listener = listener;
         this.driver = driver;
@@ -80,13 +92,13 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake) {
-            if (handshake.isSuccess()) {
+            if (!handshake.isSuccess()) {
+                reportFailure(handshake.cause());
+            } else if (verifyKey(context)) {
                 TlsHandover.detachChannel(
                         context.channel(),
                         handover -> openStream(context.channel(), handover),
                         () -> reportFailure(new ClosedChannelException()));
-            } else {
-                reportFailure(handshake.cause());
             }
         }
     }
@@ -117,6 +129,22 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     @Override
     public void onClosed(@Nullable Throwable cause) {
         reportFailure(cause != null ? cause : new ClosedChannelException());
+    }
+
+    /** A revoked key fails only this connection, like a node that is down, so that the session continues at another node. */
+    private boolean verifyKey(ChannelHandlerContext context) {
+        try {
+            SSLSession session =
+                    context.pipeline().get(SslHandler.class).engine().getSession();
+            if (!RevokedKeysFile.readHashes(revokedKeysFile)
+                    .contains(RevokedKeysFile.hashKey(session.getPeerCertificates()[0]))) {
+                return true;
+            }
+            reportFailure(new IOException("the node's key is listed in " + revokedKeysFile));
+        } catch (IOException e) {
+            reportFailure(new IOException("cannot check the node's key against " + revokedKeysFile + ": " + e, e));
+        }
+        return false;
     }
 
     /** No bytes can arrive before this, because a node sends nothing until it has received a logon. */

@@ -141,6 +141,7 @@ public final class ServerProcess {
             while (true) {
                 loadLogger.logChanges(timeSource.getMonotonicNanos());
                 server.requireUniqueProcess();
+                requireValidKey(server.getTls());
                 checkNode(server.getNode(), warmUp.isAlive());
                 engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);
@@ -226,6 +227,14 @@ public final class ServerProcess {
         return CpuAssignment.divideCpus(
                 InterruptCpu.removeInterruptCpu(allCpus),
                 ownsMachine ? configuration.resources().getOrderLoopCount() : 0);
+    }
+
+    /** A client that lacks the list of revoked keys would otherwise keep logging on here. */
+    private void requireValidKey(NodeTls tls) {
+        if (watcher.isKeyRevoked(tls.keyHash())) {
+            throw new ConfigurationException("the key of this process is listed in " + cluster.getRevokedKeysFile()
+                    + "; install the certificate and key that replaced it, and start the node");
+        }
     }
 
     private void checkNode(Node node, boolean warmingUp) {

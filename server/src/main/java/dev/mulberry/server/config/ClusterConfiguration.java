@@ -2,6 +2,7 @@ package dev.mulberry.server.config;
 
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.transport.RevokedKeysFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -78,7 +79,7 @@ public record ClusterConfiguration(
 
     /** Returns the list of node keys that have been replaced. It does not exist until one has. */
     public Path getRevokedKeysFile() {
-        return file.resolveSibling("revoked-keys");
+        return file.resolveSibling(RevokedKeysFile.NAME);
     }
 
     /** Returns the file with the secret of the operator account. No running node needs it. */

@@ -10,7 +10,7 @@ import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.NodeTls;
-import dev.mulberry.server.tls.RevokedKeys;
+import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -159,7 +159,7 @@ public final class PeerNetwork {
     }
 
     private static String hashPeerKey(Channel channel) throws IOException {
-        return RevokedKeys.hashKey(getPeerCertificate(channel));
+        return RevokedKeysFile.hashKey(getPeerCertificate(channel));
     }
 
     private int authenticatePeer(Channel channel) throws IOException {

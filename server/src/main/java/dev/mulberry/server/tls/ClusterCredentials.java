@@ -5,6 +5,7 @@ import dev.mulberry.protocol.Secrets;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.storage.file.DurableFiles;
+import dev.mulberry.transport.RevokedKeysFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ public final class ClusterCredentials {
             X509Certificate certificate = CertificateAuthority.readCertificate(certificateFile);
             if (Files.exists(keyFile)
                     && CertificateAuthority.namesHost(certificate, node)
-                    && !RevokedKeys.readHashes(cluster).contains(RevokedKeys.hashKey(certificate))) {
+                    && !RevokedKeys.readHashes(cluster).contains(RevokedKeysFile.hashKey(certificate))) {
                 if (CertificateAuthority.needsRenewal(certificate)) {
                     authority.issueCertificate(node, certificate.getPublicKey(), certificateFile);
                 }

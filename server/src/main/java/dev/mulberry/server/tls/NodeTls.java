@@ -3,6 +3,7 @@ package dev.mulberry.server.tls;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -22,7 +23,8 @@ public record NodeTls(
         SslContext clientListenerContext,
         SslContext inboundPeerContext,
         SslContext outboundPeerContext,
-        Instant certificateExpiry) {
+        Instant certificateExpiry,
+        String keyHash) {
     /** The ALPN name by which two nodes agree on a hello with their identities. Releases up to 0.5.0 negotiate none. */
     public static final String PEER_PROTOCOL = "mulberry-peer/4";
 
@@ -56,7 +58,8 @@ public record NodeTls(
                             .trustManager(authorityFile)
                             .applicationProtocolConfig(PEER_PROTOCOLS)
                             .endpointIdentificationAlgorithm(null)),
-                    certificate.getNotAfter().toInstant());
+                    certificate.getNotAfter().toInstant(),
+                    RevokedKeysFile.hashKey(certificate));
         } catch (SSLException | IllegalArgumentException e) {
             throw new ConfigurationException(
                     keyFile + ": not a readable private key for " + certificateFile + ": " + e.getCause(), e);
@@ -84,7 +87,7 @@ public record NodeTls(
             throw new ConfigurationException(
                     file + ": issued to " + certificate.getSubjectX500Principal() + ", not to " + node.getName());
         }
-        if (RevokedKeys.readHashes(cluster).contains(RevokedKeys.hashKey(certificate))) {
+        if (RevokedKeys.readHashes(cluster).contains(RevokedKeysFile.hashKey(certificate))) {
             throw new ConfigurationException(file + ": its key is listed in " + cluster.getRevokedKeysFile()
                     + "; install the certificate and key that replaced it");
         }

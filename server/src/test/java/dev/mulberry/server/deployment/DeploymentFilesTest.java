@@ -10,6 +10,7 @@ import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.server.tls.RevokedKeys;
 import dev.mulberry.server.tls.ValidityPeriodException;
+import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -122,7 +123,7 @@ class DeploymentFilesTest {
         DeploymentFiles.writeFiles(clusterFile, output);
 
         assertThat(RevokedKeys.readHashes(ClusterConfiguration.read(output.resolve("nodes/a3/cluster.toml"))))
-                .containsExactly(RevokedKeys.hashKey(CertificateAuthority.readCertificate(oldFile)));
+                .containsExactly(RevokedKeysFile.hashKey(CertificateAuthority.readCertificate(oldFile)));
         assertThat(NodeTls.read(cluster, cluster.getNode("a1"))).isNotNull();
         Files.copy(oldFile, output.resolve("a1.pem"), StandardCopyOption.REPLACE_EXISTING);
         assertThatThrownBy(() -> NodeTls.read(cluster, cluster.getNode("a1"))).hasMessageContaining("revoked-keys");

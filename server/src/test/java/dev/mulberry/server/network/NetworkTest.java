@@ -14,7 +14,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.network.RecordingNode.Message;
 import dev.mulberry.server.tls.CertificateAuthority;
-import dev.mulberry.server.tls.RevokedKeys;
+import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -136,7 +136,7 @@ class NetworkTest {
         RecordingNode a1 = startNode("a1", 1);
         sendUntilReceived(a2, A2_CONTROL, a1, A1_CONTROL, "member");
 
-        a1.revokedKeyHashes.add(RevokedKeys.hashKey(
+        a1.revokedKeyHashes.add(RevokedKeysFile.hashKey(
                 CertificateAuthority.readCertificate(cluster.getCertificateFile(cluster.getNode("a2")))));
 
         assertThat(a2.disconnectedNodeIds.take()).isEqualTo(1);
