@@ -1,7 +1,6 @@
 package dev.mulberry.node;
 
 import dev.mulberry.clock.ClockGuard;
-import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
@@ -30,6 +29,7 @@ import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.node.shard.TradingCounters;
 import dev.mulberry.node.shipping.ShippingService;
 import dev.mulberry.node.shipping.SiteLinkTable;
+import dev.mulberry.node.shipping.SiteRollbackCheck;
 import dev.mulberry.node.time.TimeService;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.wal.WriteAheadLog;
@@ -55,6 +55,7 @@ public final class Node {
     private final PeerAdmission admission;
     private final ReplicaStorage storage;
     private final ControlLoop controlLoop;
+    private final RulesNegotiator rulesNegotiator;
     private final WriteAheadLog writeAheadLog;
 
     public Node(NodeConfig config, FileSystem fileSystem, NodeRuntime runtime) throws IOException {
@@ -74,7 +75,9 @@ public final class Node {
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
-        controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop, fileSystem));
+        rulesNegotiator = new RulesNegotiator(context, controlContext, controlLoop, fileSystem);
+        controlLoop.addService(rulesNegotiator);
+        controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);
@@ -99,8 +102,8 @@ public final class Node {
             throws IOException {
         ReplicaStorage.bootstrap(fileSystem, nodeId, identity, topology, settings.logBytes());
         if (identity.incarnation() == 0) {
-            // All sites of a new cluster run one release. A replacement site learns the version from the others.
-            RulesVersionFile.writeVersion(fileSystem, EntryWriter.MAX_RULES_VERSION);
+            // A replacement site learns the version from the others.
+            RulesVersionFile.writeVersion(fileSystem, RulesVersionFile.BOOTSTRAPPED);
         }
     }
 
@@ -150,6 +153,7 @@ public final class Node {
                 && context.getReferenceData().isLoaded()
                 && !context.getReferenceData().isOwnInstallationRetired()
                 && !context.isSiteReplaced()
+                && !rulesNegotiator.isBootstrapUndecided()
                 && context.getClockGuard().hasReference()
                 && replicas.stream()
                         .filter(ReplicaStatus::member)

@@ -7,11 +7,15 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.PeriodicService;
+import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.FileSystem;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
  * Other nodes adopt that decision, and each records it on its disk.
  *
+ * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins with the
+ * newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
+ *
  * <p>A release that lacks a command refuses it, and so counts like a node that is down. Confined to the control loop.
  */
 public final class RulesNegotiator implements PeriodicService {
@@ -27,12 +34,18 @@ public final class RulesNegotiator implements PeriodicService {
     public static final String VERSION_COMMAND = "rules.version";
 
     private static final String ACTIVE_VERSION_COMMAND = "rules.active";
+
+    /** Returns whether the node was bootstrapped by this release, or has the newest version in force. */
+    private static final String NEW_CLUSTER_COMMAND = "rules.new_cluster";
+
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeContext node;
     private final LoopContext loop;
     private final ControlLoop control;
     private final FileSystem fileSystem;
+
+    private volatile boolean bootstrapUndecided;
     private long nextSurveyNanos;
 
     /** Reads the data directory, which blocks, and registers the commands. The caller adds this service to {@code control}. */
@@ -42,11 +55,23 @@ public final class RulesNegotiator implements PeriodicService {
         this.loop = loop;
         this.control = control;
         this.fileSystem = fileSystem;
-        node.raiseSiteRulesVersion(RulesVersionFile.loadVersion(fileSystem));
+        int recordedVersion = RulesVersionFile.loadVersion(fileSystem);
+        node.raiseSiteRulesVersion(recordedVersion);
+        bootstrapUndecided = recordedVersion == RulesVersionFile.BOOTSTRAPPED;
+        control.registerCommand(
+                NEW_CLUSTER_COMMAND,
+                Scope.NODE,
+                _ -> CompletableFuture.completedFuture(
+                        bootstrapUndecided || node.getSiteRulesVersion() == MAX_RULES_VERSION));
         control.registerCommand(VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(MAX_RULES_VERSION));
         control.registerCommand(
                 ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
         control.addStatusSection("rules_version", node::getSiteRulesVersion);
+    }
+
+    /** Returns whether this node was bootstrapped, and does not know yet whether its cluster is new. Thread-safe. */
+    public boolean isBootstrapUndecided() {
+        return bootstrapUndecided;
     }
 
     @Override
@@ -68,6 +93,9 @@ public final class RulesNegotiator implements PeriodicService {
                         .getSiteState(NodeId.getSite(nodeId))
                         .retired())
                 .toList();
+        if (bootstrapUndecided) {
+            surveyBootstraps(nodeIds);
+        }
         var _ = control.callNodes(nodeIds, SURVEY_INTERVAL, VERSION_COMMAND)
                 .thenAccept(versionsByNodeId -> raiseVersion(nodeIds.stream()
                         .mapToInt(nodeId -> Integer.parseInt(versionsByNodeId.getOrDefault(nodeId, "0")))
@@ -80,11 +108,34 @@ public final class RulesNegotiator implements PeriodicService {
         }
     }
 
-    private void recordAnswer(int nodeId, @Nullable Throwable failure) {
-        boolean answered = failure == null
+    private void surveyBootstraps(List<Integer> nodeIds) {
+        Set<Integer> newNodeIds = new HashSet<>();
+        CompletableFuture<?>[] calls = nodeIds.stream()
+                .map(nodeId -> control.callNode(nodeId, SURVEY_INTERVAL, NEW_CLUSTER_COMMAND)
+                        .whenComplete((isNew, failure) -> {
+                            if (Boolean.parseBoolean(isNew)) {
+                                newNodeIds.add(nodeId);
+                            } else if (hasAnswered(failure)) {
+                                bootstrapUndecided = false;
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        int[] controlVoters = node.getTopology().getInitialVoters(node.getSite(), Topology.CONTROL_GROUP);
+        var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> {
+            if (bootstrapUndecided && Arrays.stream(controlVoters).allMatch(newNodeIds::contains)) {
+                raiseVersion(MAX_RULES_VERSION);
+            }
+        });
+    }
+
+    private static boolean hasAnswered(@Nullable Throwable failure) {
+        return failure == null
                 || (failure.getCause() instanceof CommandException refusal
                         && refusal.getReason() == Reason.UNKNOWN_COMMAND);
-        if (answered && NodeId.getSite(nodeId) != node.getSite()) {
+    }
+
+    private void recordAnswer(int nodeId, @Nullable Throwable failure) {
+        if (hasAnswered(failure) && NodeId.getSite(nodeId) != node.getSite()) {
             node.markRulesVersionReported();
         }
     }
@@ -92,6 +143,7 @@ public final class RulesNegotiator implements PeriodicService {
     private void raiseVersion(int rulesVersion) {
         if (rulesVersion > node.getSiteRulesVersion() && rulesVersion <= MAX_RULES_VERSION) {
             node.raiseSiteRulesVersion(rulesVersion);
+            bootstrapUndecided = false;
             loop.getBackgroundExecutor()
                     .execute(() -> RulesVersionFile.writeVersion(fileSystem, rulesVersion), () -> {});
         }

@@ -10,6 +10,9 @@ import java.io.IOException;
 public final class RulesVersionFile {
     public static final String PATH = "rules-version";
 
+    /** Stands for the version in a bootstrapped directory, until the node knows whether its cluster is new. */
+    public static final int BOOTSTRAPPED = 0;
+
     private static final FormatHeader FORMAT = new FormatHeader(PATH, 0x4C55524D, 1, Integer.BYTES);
 
     private RulesVersionFile() {}

@@ -7,6 +7,7 @@ import dev.mulberry.node.reference.SecretHash;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** What all loops of one node share. Thread-safe. */
@@ -20,6 +21,7 @@ public final class NodeContext {
     private final EngineMemoryBudget engineMemory;
     private final Counters counters = new Counters();
     private final Map<Integer, RateLimiter> rateLimitersByAccountId = new ConcurrentHashMap<>();
+    private final AtomicLong rollbackCheckedShardMask = new AtomicLong();
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
     private volatile int siteIncarnation;
@@ -72,6 +74,19 @@ public final class NodeContext {
 
     public void markSiteReplaced() {
         siteReplaced = true;
+    }
+
+    /** Returns a bit for each shard of this site that is known to have passed its rollback check. */
+    public long getRollbackCheckedShardMask() {
+        return rollbackCheckedShardMask.get();
+    }
+
+    public void addRollbackCheckedShards(long shardMask) {
+        rollbackCheckedShardMask.accumulateAndGet(shardMask, (first, second) -> first | second);
+    }
+
+    public boolean haveAllShardsPassedRollbackCheck() {
+        return Long.bitCount(rollbackCheckedShardMask.get()) == topology.getShardCount();
     }
 
     /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */

@@ -1,6 +1,8 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.raft.RaftGroup;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,7 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Raft repairs a replica with an old disk from the others, but cannot tell whether all of them are old. It only knows
  * that all have restarted. The leader then logs no event until each other site that is not retired has answered that it
- * holds no more of this site's origin log than the leader does. An ordinary failover needs no other site.
+ * holds no more of this site's origin log than the leader does, and the site's other shards have the same answer ({@link
+ * SiteRollbackCheck}). An ordinary failover needs no other site.
  */
 final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
@@ -21,6 +24,10 @@ final class RollbackCheck {
     private final SiteLinkPair links;
     private final int localSite;
     private final LongAdder rollbackCounter;
+
+    /** Each site's last answer. It stands while that site's new leader has yet to answer. */
+    private final boolean[] conflictsBySite = new boolean[NodeId.MAX_SITE_COUNT];
+
     private boolean isRolledBack;
     private boolean hasPassed;
 
@@ -52,14 +59,24 @@ final class RollbackCheck {
         }
         isRolledBack = hasConflict;
         RaftGroup group = shard.getRaftGroup();
-        if (group.isRollbackPossible() && !hasConflict && !isAwaited(links.first()) && !isAwaited(links.second())) {
-            group.confirmNoRollback();
+        if (!hasConflict
+                && (!group.isRollbackPossible() || (!isAwaited(links.first()) && !isAwaited(links.second())))) {
+            recordIntactLog();
         }
         boolean isRejected = shard.getNodeContext().isSiteReplaced()
                 || reportsRetirement(links.first())
                 || reportsRetirement(links.second());
         hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected;
         shard.setOriginLogVerified(hasPassed);
+    }
+
+    /** A joining shard has no events of its own that a rollback could have lost, so it waits for no other shard's import. */
+    private void recordIntactLog() {
+        NodeContext node = shard.getNodeContext();
+        node.addRollbackCheckedShards(1L << shard.getShardId());
+        if (node.haveAllShardsPassedRollbackCheck() || SiteMembership.isJoining(shard.getEngine(), localSite)) {
+            shard.getRaftGroup().confirmNoRollback();
+        }
     }
 
     private boolean reportsRetirement(SiteLink link) {
@@ -72,7 +89,11 @@ final class RollbackCheck {
     private boolean reportsConflict(SiteLink link) {
         SiteProgress view = link.getView(localSite);
         long knownIndex = Math.max(shard.getEngine().getLastIndex(localSite), view.predecessorCutoffIndex());
-        return hasValidAnswer(link) && (view.log().diverged() || view.log().receivedIndex() > knownIndex);
+        if (link.hasAnswered() || link.isRetired(shard.getEngine())) {
+            conflictsBySite[link.getSite()] =
+                    hasValidAnswer(link) && (view.log().diverged() || view.log().receivedIndex() > knownIndex);
+        }
+        return conflictsBySite[link.getSite()];
     }
 
     private boolean isAwaited(SiteLink link) {

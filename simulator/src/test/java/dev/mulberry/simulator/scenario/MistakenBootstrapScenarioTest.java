@@ -1,0 +1,43 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.node.control.RulesNegotiator;
+import dev.mulberry.node.control.RulesVersionFile;
+import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import org.junit.jupiter.api.Test;
+
+/** An operator bootstraps a replaced disk while one node of the cluster still runs an earlier release. */
+class MistakenBootstrapScenarioTest extends Scenario {
+    @Test
+    void bootstrapOfOneNodeStartsNoNewRules() {
+        simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4), 1, null);
+        simulation.getLiveNodes().forEach(node -> node.getDisk().setContents(RulesVersionFile.PATH, new byte[0]));
+        Fault oldRelease = dropMessages(Links.around("c4")
+                .and(message -> message.bytes()
+                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
+                        .contains(RulesNegotiator.VERSION_COMMAND)));
+        startCluster(simulation);
+
+        getNode("a2").bootstrap(SiteIdentity.ofIncarnation(0));
+        getNode("a2").start();
+        simulation.awaitReadiness();
+        runForMillis(3000);
+        assertRulesVersion(EntryWriter.MIN_RULES_VERSION);
+
+        oldRelease.heal();
+        runForMillis(3000);
+        assertRulesVersion(EntryWriter.MAX_RULES_VERSION);
+    }
+
+    private void assertRulesVersion(int expectedVersion) {
+        assertThat(simulation.getLiveNodes())
+                .extracting(node -> node.getNode().getContext().getSiteRulesVersion())
+                .containsOnly(expectedVersion);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.file.MemoryFileSystem;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All nodes of a site start on backups. */
+class SiteRollbackScenarioTest extends Scenario {
+    @Test
+    void idleShardOfARolledBackSiteLogsNothingSoThatTheCurrentDisksRepairTheSite() {
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withShardCount(2), 1, null));
+        Instrument idleInstrument = simulation.getInstruments().stream()
+                .filter(instrument -> instrument.shard() != getInstrument().shard())
+                .findFirst()
+                .orElseThrow();
+        SimulatedClient dealer = connectDealer("a");
+        postOffer(dealer, 300);
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, idleInstrument, SimulatedClient.DEFAULT_PRICE, 300)));
+        runForMillis(2000);
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        SimulatedClient trader = connectTrader("c");
+        assertThat(buy(trader, 5)).isEqualTo(5);
+        runForMillis(500);
+        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+        int eventCount = listEvents("c").size();
+
+        restartSiteC(backups);
+        runForMillis(1500);
+        connectTrader("c").send(id -> Order.buy(id, idleInstrument, SimulatedClient.DEFAULT_PRICE, 5));
+        runForMillis(1500);
+
+        assertThat(listEvents("c")).hasSize(eventCount);
+        restartSiteC(currentDisks);
+    }
+
+    /** No remaining disk has a trace of the lost fill, so the restore looks like a restart at the time of the backup. */
+    @Test
+    @ExpectedToFail
+    void siteWhoseLostEventsReachedNoOtherSiteDetectsItsRollback() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(2000);
+        SimulatedClient trader = connectTrader("c");
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        Fault cut = dropMessages(Links.around("c"));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+
+        restartSiteC(backups);
+        cut.heal();
+        runForMillis(2000);
+
+        String status = runCommand("a", "status");
+        destroySite("c");
+        runForMillis(3000);
+        runCommand("a", "site.retire", "c");
+
+        assertThat(status).contains("lack events");
+    }
+
+    private List<MemoryFileSystem> copyDisksOfSiteC() {
+        return simulation.getNodes("c").stream()
+                .map(node -> node.getDisk().copy())
+                .toList();
+    }
+
+    private void restartSiteC(List<MemoryFileSystem> disks) {
+        List<SimulatedNode> nodes = simulation.getNodes("c");
+        nodes.forEach(node -> node.replaceDisk(disks.get(nodes.indexOf(node))));
+        nodes.forEach(SimulatedNode::start);
+    }
+}
