@@ -73,4 +73,4 @@ every posting: there is one reprice per three orders, so the best price would of
 
 A fence or a retirement divides a reserve lazily: each posting catches up at its next event, or when a scan reaches it. The matcher read the share first, so an
 order took the old share, thereby triggered the division, and went on to a worse price. One simulator seed in 3,000 found it. The matcher and price protection
-now bring each posting that they visit up to date. An order without price protection can still miss, until the scan, a posting of which its site held nothing.
+now bring each posting that they visit up to date. An order without price protection could still miss a posting of which its site held nothing, until [a later fix](order-misses-reclaimed-quota.md).

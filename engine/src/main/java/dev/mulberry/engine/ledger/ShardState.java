@@ -39,9 +39,9 @@ public record ShardState(
         Membership membership = new Membership(store, logs, site, settings.siteCount());
         Books books = new Books(store);
         Postings postings = new Postings(store, books, settings.maxRetainedRequests());
-        Transitions transitions = new Transitions(store);
-        Escrow escrow = new Escrow(store, postings, transitions, site);
         Controls controls = new Controls(store);
+        Transitions transitions = new Transitions(store, controls);
+        Escrow escrow = new Escrow(store, postings, transitions, site);
         CancelScopes cancelScopes = new CancelScopes(store, logs, membership, site);
         WorkBudget budget = new WorkBudget();
         return new ShardState(

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -20,13 +21,19 @@ public final class Transitions {
     /** The site's reserve counts as its share, because it may have released all of it without a peer. */
     static final int KIND_RESERVE_RELEASE = 2;
 
+    private static final int PENDING_SCAN_RULES_VERSION = 5;
+
     private static final int SITE = 0;
     private static final int KIND = 1;
 
     private final Table table;
+    private final Controls controls;
     private int count;
+    private long pendingScan;
 
-    Transitions(StateStore store) {
+    Transitions(StateStore store, Controls controls) {
+        this.controls = controls;
+        store.addScalar("transitions.pendingScan", () -> pendingScan, value -> pendingScan = value);
         table = store.createTable("transitions.table", 1);
         store.addScalar("transitions.count", () -> count, value -> count = (int) value);
     }
@@ -35,7 +42,20 @@ public final class Transitions {
         return count;
     }
 
+    /** Returns whether a posting may have a transition to apply, so that the sums of its book lack reclaimed quota. */
+    public boolean isScanPending() {
+        return pendingScan != 0;
+    }
+
+    /** Records that every posting has applied every transition. */
+    public void completeScan() {
+        pendingScan = 0;
+    }
+
     void append(int site, int kind) {
+        if (controls.getRulesVersion() >= PENDING_SCAN_RULES_VERSION) {
+            pendingScan = 1;
+        }
         table.setInt(getCount(), SITE, site);
         table.setInt(getCount(), KIND, kind);
         count++;

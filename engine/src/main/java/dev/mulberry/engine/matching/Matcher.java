@@ -50,6 +50,9 @@ public final class Matcher {
 
     /** Fills as much of {@code order} up to {@code maxRank} as one step may, or nothing if it cannot reach {@code required}. */
     public MatchResult matchOrder(Order order, long maxRank, long required) {
+        if (state.transitions().isScanPending() && !creditReclaimedReserves(order, maxRank)) {
+            return MatchResult.SUSPENDED;
+        }
         int requiredFillCount = 0;
         if (required > 1) {
             requiredFillCount = countFills(order, maxRank, required, MAX_FILLS_TO_MINIMUM);
@@ -86,6 +89,29 @@ public final class Matcher {
         if (state.hasRowBudget() && !escrow.hasPredecessorBalances(posting)) {
             escrow.applyTransitions(posting);
         }
+    }
+
+    /**
+     * Credits every posting that {@code order} could reach, including those of which this site held nothing. Returns false at the
+     * search limit; the order then waits for a longer search, or for the scan.
+     */
+    private boolean creditReclaimedReserves(Order order, long maxRank) {
+        long remaining = order.getRemaining();
+        int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
+        for (int visitedCount = 0; posting != NO_ROW && postings.getRank(posting) <= maxRank; visitedCount++) {
+            if (!search.tryVisitRow(visitedCount)) {
+                return false;
+            }
+            creditReclaimedReserve(posting);
+            long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
+            if (escrow.isValidFillSize(posting, quantity)
+                    && !escrow.hasPredecessorBalances(posting)
+                    && !withdrawals.coversPosting(posting)) {
+                remaining -= quantity;
+            }
+            posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining) : NO_ROW;
+        }
+        return true;
     }
 
     /** Returns the number of fills that reach {@code required}, or 0 if up to {@code maxFillCount} do not. */

@@ -145,6 +145,7 @@ public final class Lifecycle {
         pendingScan.restart();
         bookScan.restart();
         remoteOrders.getScan().restart();
+        completeScanIfDone();
     }
 
     /** Has the postings and orders of delisted instruments ended. */
@@ -198,6 +199,7 @@ public final class Lifecycle {
             restartScans();
         } else if (postingScan.isActive()) {
             reviewPosting(postingScan.takeNextRow());
+            completeScanIfDone();
         } else if (pendingScan.isActive()) {
             int row = pendingScan.takeNextRow();
             if (row != NO_ROW) {
@@ -250,6 +252,12 @@ public final class Lifecycle {
                 state.controls().getRulesVersion() >= Tombstones.TARGET_CHECK_RULES_VERSION;
             default -> event.hasFlag(Event.FLAG_FIRST);
         };
+    }
+
+    private void completeScanIfDone() {
+        if (!postingScan.isActive() && !hasUnscannedTransition()) {
+            state.transitions().completeScan();
+        }
     }
 
     private boolean hasUnscannedTransition() {
