@@ -16,6 +16,7 @@ import dev.mulberry.node.control.codec.SetSiteStateEncoder;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
 import java.nio.ByteOrder;
@@ -31,6 +32,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Collects the changes of one command. An edit that would have no effect adds nothing, so commands are idempotent. */
 public final class ChangeSet {
+    /** Precedes a node's name in the key of the setting that says whether it is drained or removed. */
+    public static final String NODE_STATE_PREFIX = "node.";
+
     /** Keeps a change within the 128 KiB of a Raft entry at the longest symbols and account names. */
     private static final int INSTRUMENTS_PER_CHANGE = 5000;
 
@@ -70,6 +74,13 @@ public final class ChangeSet {
 
     void foundSite(int site) {
         endChange(beginChange(new FoundSiteEncoder()).site((short) site));
+    }
+
+    /** The nodes of a replacement are new ones, whatever their names. */
+    void clearNodeStates(int site) {
+        getData().getSettings().keySet().stream()
+                .filter(key -> key.startsWith(NODE_STATE_PREFIX + NodeId.formatSiteName(site)))
+                .forEach(key -> putSetting(key, ""));
     }
 
     void completeInstallation() {

@@ -74,7 +74,7 @@ final class ChangeWriter {
             } else if (!state.isInstallationComplete()
                     && !state.getData().isOwnInstallationRetired()
                     && exchange.hasCaughtUpWithAnotherSite()) {
-                proposeEdit(ChangeSet::completeInstallation);
+                proposeEdit(this::completeInstallation);
             } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
             }
@@ -89,6 +89,13 @@ final class ChangeWriter {
         }
         jobs.removeIf(job -> job.result.isDone());
         return jobs.isEmpty() ? Loop.NO_DEADLINE : jobs.getFirst().expiryNanos;
+    }
+
+    private void completeInstallation(ChangeSet changes) {
+        if (changes.getData().getSiteState(site).incarnation() > 0) {
+            changes.clearNodeStates(site);
+        }
+        changes.completeInstallation();
     }
 
     private void advanceJob(Job job, long nowNanos) {

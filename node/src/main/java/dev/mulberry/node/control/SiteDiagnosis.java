@@ -96,7 +96,7 @@ final class SiteDiagnosis {
     private static Optional<String> describeWait(String name, ReplicaRow replica) {
         if (replica.awaitingRollbackCheck()) {
             return Optional.of(
-                    "take only cancels until the other sites confirm that this site was not rolled back. Restore the links, or retire a lost site.");
+                    "take only cancels until the other sites confirm that this site was not rolled back or, at a replacement, until the history is imported. If this lasts, restore the links, or retire a lost site.");
         }
         if (replica.caughtUp()) {
             return Optional.empty();

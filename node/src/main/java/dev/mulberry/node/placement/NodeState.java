@@ -28,6 +28,6 @@ public enum NodeState {
     }
 
     private static String getSettingKey(int nodeId) {
-        return "node." + NodeId.formatName(nodeId);
+        return ChangeSet.NODE_STATE_PREFIX + NodeId.formatName(nodeId);
     }
 }

@@ -264,7 +264,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                         raftGroup.getStatus(),
                         raftGroup.isMember() || raftGroup.isRecoveringVoter(),
                         leader,
-                        leader && stateMachine.isAwaitingRollbackCheck(),
+                        stateMachine.isAwaitingRollbackCheck(),
                         history.isIntact(),
                         snapshotFile.getDurableIndex(),
                         appliedBytes));

@@ -52,7 +52,7 @@ public interface ReplicatedStateMachine {
         return _ -> {};
     }
 
-    /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back. */
+    /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back, or is a replacement that lacks the history. */
     default boolean isAwaitingRollbackCheck() {
         return false;
     }

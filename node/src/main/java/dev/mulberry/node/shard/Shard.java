@@ -21,6 +21,13 @@ public interface Shard {
     /** Returns the committed state, for reading only. A state transfer replaces it, so do not keep the reference. */
     ShardEngine getEngine();
 
+    /** Returns whether this site is a replacement that has not logged its first event, which acknowledges the history. */
+    default boolean isInInitialImport() {
+        int site = getNodeContext().getSite();
+        int incarnation = getNodeContext().getSiteIncarnation();
+        return incarnation > 0 && getEngine().getLastIndex(site) <= getEngine().getCutoffIndex(site, incarnation - 1);
+    }
+
     /** Returns the events up to the engine's position. A state transfer replaces it, so do not keep the reference. */
     ShardHistory getHistory();
 

@@ -166,7 +166,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public boolean isAwaitingRollbackCheck() {
-        return !proposer.isOriginLogVerified();
+        return (isLeader() && !proposer.isOriginLogVerified()) || isInInitialImport();
     }
 
     @Override
