@@ -73,9 +73,42 @@ public final class CsvFile {
                         .toList());
         readRecords(file, header, row -> {
             row.requireNamedValues();
+            row.requireUnsplitNumbers();
             handler.accept(row);
             return true;
         });
+        requireNoDataAboveHeader(file, header, handler);
+    }
+
+    /** Sorting can move the header down. A row with one value cannot be told from a title. */
+    private static void requireNoDataAboveHeader(Path file, Header header, Consumer<CsvRow> handler)
+            throws IOException {
+        try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
+            for (CsvRecord record : reader) {
+                if (record.getStartingLineNumber() >= header.lineNumber()) {
+                    return;
+                }
+                if (!isFormatting(record, header) && isDataRow(record, header, handler)) {
+                    throw new IllegalArgumentException(formatError(
+                            file,
+                            record.getStartingLineNumber(),
+                            "this row reads as data, but is above the header in line " + header.lineNumber()));
+                }
+            }
+        }
+    }
+
+    private static boolean isDataRow(CsvRecord record, Header header, Consumer<CsvRow> handler) {
+        try {
+            CsvRow row = new CsvRow(header, record.getStartingLineNumber(), record.getFields());
+            if (header.columns().stream().filter(row::hasValue).count() < 2) {
+                return false;
+            }
+            handler.accept(row);
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
     }
 
     /** Like {@link #readRows} for a file that a program wrote: it ignores other columns, and stops when {@code handler} returns false. */

@@ -108,6 +108,20 @@ public final class CsvRow {
         }
     }
 
+    /** An unquoted 500,000 is two fields, and moves the later values to other columns. */
+    void requireUnsplitNumbers() {
+        for (int index = 1; header.separator() == ',' && index < fields.size(); index++) {
+            if (fields.size() > header.columns().size() || fields.get(index).startsWith("0")) {
+                String number = stripField(fields.get(index - 1) + "," + fields.get(index));
+                if (THOUSANDS_COMMA.matcher(number).matches()) {
+                    throw new IllegalArgumentException(
+                            "'" + number
+                                    + "' may be one number or two fields; write numbers without thousands separators or leading zeros, and no more fields than the header has");
+                }
+            }
+        }
+    }
+
     static String stripField(String field) {
         return field.replace('\u00a0', ' ').strip();
     }

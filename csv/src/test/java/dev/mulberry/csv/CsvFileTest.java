@@ -67,6 +67,9 @@ class CsvFileTest {
             lot_size,price       | 1.2E+11,2  | is rounded or fractional
             lot_size,price       | 1\b2,2     | 1<control character>2
             lot_size,price       | 1,99,875   | line 2: the row has 3 fields
+            lot_size,price       | 1,000      | line 2: '1,000' may be one number or two fields
+            lot_size,price       | 1,250,     | line 2: '1,250' may be one number or two fields
+            10,99.5              | lot_size,price | line 1: this row reads as data, but is above the header in line 2
             lot_size,price       | 1          | line 2: price is empty
             """)
     void namesTheCauseOfAnError(String header, String row, String expectedMessage) {
