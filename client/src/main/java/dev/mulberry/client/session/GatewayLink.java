@@ -50,11 +50,15 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     private static final long MIN_ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The leaders start a cancel-on-disconnect timer when a node has been silent for 2 s, so the session must notice first. */
+    private static final long MAX_IDLE_WITH_DISCONNECT_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final int nodeIndex;
     private final SessionOptions options;
     private final LongSupplier nanoClock;
     private final Owner owner;
     private final long heartbeatIntervalNanos;
+    private final long activeIdleNanos;
     private final FrameReader reader;
     private final FrameWriterPool writers;
     private final Connector.Connection connection;
@@ -87,6 +91,9 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         this.nanoClock = nanoClock;
         this.owner = owner;
         this.heartbeatIntervalNanos = options.getHeartbeatInterval().toNanos();
+        this.activeIdleNanos = options.getCancelOnDisconnect().isZero()
+                ? heartbeatIntervalNanos
+                : Math.min(heartbeatIntervalNanos, MAX_IDLE_WITH_DISCONNECT_TIMER_NANOS);
         this.waitingSinceNanos = nanoClock.getAsLong();
         this.connection = connector.openConnection(nodeIndex, this);
     }
@@ -179,7 +186,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Sends what has been written, keeps the connection alive, and returns the next deadline. */
     long poll(long nowNanos, boolean standby) {
         // A node tolerates three silent intervals. A standby uses two, which halves what it costs.
-        long idleNanos = standby ? 2 * heartbeatIntervalNanos : heartbeatIntervalNanos;
+        long idleNanos = standby ? 2 * heartbeatIntervalNanos : activeIdleNanos;
         long failureNanos = SILENT_INTERVALS_UNTIL_FAILURE * heartbeatIntervalNanos;
         if (getSilenceNanos(nowNanos) >= failureNanos) {
             onClosed(new MulberryException(

@@ -26,6 +26,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends SessionFixture {
     @Test
+    void idleSessionWithCancelOnDisconnectLeavesAHungNodeBeforeTheLeadersDropIt() {
+        startSession(OPTIONS.withCancelOnDisconnect(Duration.ofSeconds(1)));
+        int hungIndex = site.getActive().nodeIndex;
+
+        site.setActiveNodeState(FakeSite.NodeState.PAUSED);
+        advanceMillis(1_400);
+
+        assertThat(site.getActive().nodeIndex).isNotEqualTo(hungIndex);
+    }
+
+    @Test
     void sessionWithOneAddressLogsOnAgainAfterARotation() {
         site.nodeCount = 1;
         startSession(OPTIONS);
