@@ -22,6 +22,7 @@ final class RollbackCheck {
 
     private final Shard shard;
     private final SiteLinkPair links;
+    private final InitialImportCheck initialImport;
     private final int localSite;
     private final LongAdder rollbackCounter;
 
@@ -34,6 +35,7 @@ final class RollbackCheck {
     RollbackCheck(Shard shard, SiteLinkPair links) {
         this.shard = shard;
         this.links = links;
+        initialImport = new InitialImportCheck(shard, links);
         localSite = shard.getNodeContext().getSite();
         rollbackCounter = shard.getNodeContext().getCounters().getCounter("shipping_rollbacks_detected");
     }
@@ -66,7 +68,7 @@ final class RollbackCheck {
         boolean isRejected = shard.getNodeContext().isSiteReplaced()
                 || reportsRetirement(links.first())
                 || reportsRetirement(links.second());
-        hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected;
+        hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected && initialImport.isComplete();
         shard.setOriginLogVerified(hasPassed);
     }
 

@@ -18,7 +18,6 @@ class ReplacementStartScenarioTest extends Scenario {
     private static final int SITE_C = 2;
 
     @Test
-    @ExpectedToFail
     void replacementNeitherTradesNorIsReadyBeforeItHasTheEventsAfterItsJoin() {
         startCluster();
         retireAndJoinSiteC();
