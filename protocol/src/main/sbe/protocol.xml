@@ -5,7 +5,7 @@
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="3"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="4"
                    byteOrder="littleEndian"
                    description="The client protocol: generated codecs, stream framing and shared value formats">
   <types>
@@ -337,6 +337,15 @@
   </sbe:message>
 
   <!--
+    Gateway: this site logs no final report for its copy of a cancel, because another site has logged one. A client that is
+    still waiting had passed that report before it sent the copy, and finds it with a RequestStatusQuery.
+  -->
+  <sbe:message name="CancelEnded" id="25" sinceVersion="4">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+  </sbe:message>
+
+  <!--
     Gateway: the origin site was retired, and the events of that incarnation after lastPosition are lost. Sent
     to a session whose cursor or unconfirmed fills lie beyond it.
   -->
@@ -359,13 +368,16 @@
     <field name="instrumentId" id="2" type="int32"/>
     <field name="cursor" id="3" type="cursor"/>
     <field name="requestId" id="4" type="int64"/>
+    <field name="minTimestamp" id="5" type="timestamp" sinceVersion="4" description="Earlier reports are skipped, which shortens the search; 0 for all"/>
   </sbe:message>
 
-  <!-- Gateway: one part of the answer. No reports means that this site knows nothing of the request. -->
+  <!-- Gateway: one part of the answer. No reports means that this site retains nothing of the request. -->
   <sbe:message name="RequestStatus" id="32">
     <field name="queryId" id="1" type="int64"/>
     <field name="cursor" id="2" type="cursor"/>
     <field name="last" id="3" type="BooleanType" description="Whether this is the last part"/>
+    <field name="archivedThroughTimestamp" id="5" type="timestamp" sinceVersion="4"
+           description="In the last part: reports of the request up to this time may be archived; 0 if none can be"/>
     <data name="reports" id="4" type="varBytes" description="ExecutionReport frames, in history order"/>
   </sbe:message>
 

@@ -22,6 +22,7 @@ import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
+import dev.mulberry.client.session.TargetResolver;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
@@ -195,7 +196,8 @@ public final class Session implements AutoCloseable {
 
     /**
      * Reads the reports that this site holds for a request of the account, whichever site it was sent to. An empty list does
-     * not show that the request never ran, or never will; {@link #cancelAndResolve} does.
+     * not show that the request never ran, or never will; {@link #cancelAndResolve} does. Fails with {@code HISTORY_EXPIRED} if
+     * the outcome may be among the archived events.
      */
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
         return sendQuery(Queries.readRequestStatus(instrument, requestId));
@@ -203,8 +205,8 @@ public final class Session implements AutoCloseable {
 
     /**
      * Settles a request whose outcome is unknown, at any site: sends {@code cancel}, and once that is final reads what its target
-     * did. While the site that may have run the target is unreachable, this waits until it returns or is retired. The target
-     * must be younger than the venue's history retention period.
+     * did. While the site that may have run the target is unreachable, this waits until it returns or is retired. Fails
+     * if the target's reports may be archived.
      */
     public CompletableFuture<Resolution> cancelAndResolve(Cancel cancel) {
         return submit(cancel).getOutcome().thenCompose(outcome -> {
@@ -214,8 +216,7 @@ public final class Session implements AutoCloseable {
                         "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
             }
             Report cancelled = outcome.reports().get(outcome.reports().size() - 1);
-            return getRequestStatus(cancel.instrument(), cancel.targetRequestId())
-                    .thenApply(reports -> Resolution.of(cancelled, reports));
+            return new TargetResolver(cancel, cancelled, this::sendQuery).resolveTarget();
         });
     }
 

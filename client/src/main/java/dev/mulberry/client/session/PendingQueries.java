@@ -67,7 +67,7 @@ final class PendingQueries {
         queriesById.forEach((queryId, query) -> query.encodeQuery(queryId, cursors, writer));
     }
 
-    void onAnswer(Frame frame, FrameWriter writer) {
+    void onAnswer(Frame frame, FrameWriter writer, long nowNanos) {
         long queryId = frame.decode(queryIdDecoder).queryId();
         Query<?> query = queriesById.get(queryId);
         if (query == null) {
@@ -81,6 +81,10 @@ final class PendingQueries {
         } else if (query.isSubscription()) {
             expiryNanosById.remove(queryId);
             query.lastRejection = null;
+        } else {
+            // The timeout applies to each part, because a search of a long history has any number of them.
+            expiryNanosById.remove(queryId);
+            expiryNanosById.put(queryId, nowNanos + timeout.toNanos());
         }
     }
 

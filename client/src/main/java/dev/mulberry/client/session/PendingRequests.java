@@ -236,6 +236,35 @@ final class PendingRequests {
         return recordRepeatedReport(report.requestId(), report) || endsOrder;
     }
 
+    /** Returns the cancel with {@code requestId} if it is accepted and not final, also while the session repeats it. */
+    @Nullable
+    Cancel findAcceptedCancel(long requestId) {
+        Entry entry = entriesById.get(requestId);
+        Request request =
+                entry != null && entry.isRepeatOfAcceptedCancel() ? entry.request : acceptedCancelsById.get(requestId);
+        return request instanceof Cancel cancel ? cancel : null;
+    }
+
+    /** Ends the accepted cancel of which {@code report} is the final one, and returns whether there was one. */
+    boolean endAcceptedCancel(ExecutionReportDecoder report) {
+        Cancel cancel = findAcceptedCancel(report.requestId());
+        if (cancel == null || !report.flags().terminal() || !ReportMatcher.answersRequest(report, cancel, site)) {
+            return false;
+        }
+        acceptedCancelsById.remove(cancel.requestId());
+        removeAnsweredEntry(cancel.requestId());
+        return true;
+    }
+
+    /** Sends {@code cancel} again after the retry delay, unless it has ended. */
+    void retryAcceptedCancel(Cancel cancel) {
+        if (cancel.equals(findAcceptedCancel(cancel.requestId()))) {
+            Entry entry = Entry.ofAcceptedCancel(cancel);
+            entriesById.put(cancel.requestId(), entry);
+            rejectedEntries.add(entry);
+        }
+    }
+
     void repeatMassCancel(MassCancel massCancel, long ageNanos, @Nullable FrameWriter writer) {
         acceptedMassCancels.addMassCancel(massCancel, ageNanos);
         Entry entry = Entry.ofAcceptedCancel(massCancel);

@@ -13,9 +13,7 @@ import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CommandBody;
 import dev.mulberry.protocol.DigestDecoder;
 import dev.mulberry.protocol.DigestQueryEncoder;
-import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
-import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryPageDecoder;
 import dev.mulberry.protocol.HistoryQueryEncoder;
@@ -25,8 +23,6 @@ import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.QuotaQueryEncoder;
-import dev.mulberry.protocol.RequestStatusDecoder;
-import dev.mulberry.protocol.RequestStatusQueryEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryEncoder;
 import dev.mulberry.protocol.Side;
@@ -38,8 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Creates each kind of {@link Query}: its message, and the decoding of its answer. */
@@ -95,36 +89,7 @@ public final class Queries {
     }
 
     public static Query<List<Report>> readRequestStatus(Instrument instrument, long requestId) {
-        return new ShardQuery<>(instrument.shard()) {
-            private final List<Report> reports = new ArrayList<>();
-
-            @Override
-            MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
-                reports.clear();
-                return writer.beginFrame(new RequestStatusQueryEncoder())
-                        .queryId(queryId)
-                        .instrumentId(instrument.id())
-                        .putCursor(seen.a(), seen.b(), seen.c())
-                        .requestId(requestId);
-            }
-
-            @Override
-            void onAnswer(Frame frame, Cursors cursors) {
-                RequestStatusDecoder status = frame.decode(new RequestStatusDecoder());
-                observeCursor(cursors, status::cursor);
-                DirectBuffer frames = new UnsafeBuffer();
-                status.wrapReports(frames);
-                new FrameReader()
-                        .read(
-                                frames,
-                                0,
-                                frames.capacity(),
-                                inner -> reports.add(Report.copyOf(inner.decode(new ExecutionReportDecoder()))));
-                if (status.last() == BooleanType.TRUE) {
-                    getResult().complete(List.copyOf(reports));
-                }
-            }
-        };
+        return new RequestStatusQuery(instrument, requestId, /* minTimestamp= */ 0);
     }
 
     public static Query<List<PostingQuota>> readQuota(Instrument instrument) {

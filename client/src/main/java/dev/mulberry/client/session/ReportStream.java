@@ -55,6 +55,14 @@ final class ReportStream {
         }
     }
 
+    /** Repeats a report from history if it ends an open cancel and the stream will not deliver it. */
+    void onStatusOfCancel(ExecutionReportDecoder statusReport) {
+        if (cursors.isDelivered(statusReport.shard(), statusReport.origin(), statusReport.position())
+                && requests.endAcceptedCancel(statusReport)) {
+            listener.onEncodedRepeatedAnswer(statusReport);
+        }
+    }
+
     void onConfirmation(Frame frame) {
         frame.decode(confirmation);
         confirmThrough(confirmation.shard(), confirmation.origin(), confirmation.position());

@@ -1,11 +1,13 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.CancelEndedDecoder;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.DigestDecoder;
 import dev.mulberry.protocol.ExecutionReportDecoder;
@@ -234,6 +236,25 @@ public final class SessionCore {
         return route != null && instrument != null && !route.hasShard(instrument.shard());
     }
 
+    /** If the cancel is still open, the stream passed its final report before this copy was sent, and only history has it. */
+    private void onCancelEnded(CancelEndedDecoder ended) {
+        Cancel cancel = requests.findAcceptedCancel(ended.requestId());
+        if (cancel != null && cancel.coversInstrument(ended.instrumentId())) {
+            readFinalReport(cancel);
+        }
+    }
+
+    private void readFinalReport(Cancel cancel) {
+        Query<?> query = new RequestStatusQuery(
+                cancel.instrument(), cancel.requestId(), /* minTimestamp= */ 0, reports::onStatusOfCancel);
+        var unused = query.getResult().whenComplete((statusReports, failure) -> {
+            if (failure != null && !closed) {
+                requests.retryAcceptedCancel(cancel);
+            }
+        });
+        sendQuery(query);
+    }
+
     private void closeSession(@Nullable MulberryException cause) {
         if (!closed) {
             closed = true;
@@ -334,6 +355,7 @@ public final class SessionCore {
                 case MassCancelAcceptedDecoder.TEMPLATE_ID ->
                     requests.onMassCancelAccepted(
                             frame.decode(new MassCancelAcceptedDecoder()).requestId());
+                case CancelEndedDecoder.TEMPLATE_ID -> onCancelEnded(frame.decode(new CancelEndedDecoder()));
                 case QueryRejectedDecoder.TEMPLATE_ID -> {
                     QueryRejectedDecoder rejected = frame.decode(new QueryRejectedDecoder());
                     queries.onRejected(
@@ -349,7 +371,7 @@ public final class SessionCore {
                         QuotaDecoder.TEMPLATE_ID,
                         RequestStatusDecoder.TEMPLATE_ID,
                         ShardLeadersDecoder.TEMPLATE_ID ->
-                    queries.onAnswer(frame, Objects.requireNonNull(links.getWriter()));
+                    queries.onAnswer(frame, Objects.requireNonNull(links.getWriter()), nanoClock.getAsLong());
                 default -> {
                     // A heartbeat echo, whose arrival the link has recorded, or a message of a newer schema.
                 }

@@ -5,6 +5,7 @@ import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Finds the cursor that separates the events up to a timestamp from the later ones. Single-use. */
 final class CutSearch {
@@ -29,23 +30,28 @@ final class CutSearch {
      * from their own starts would have gaps.
      */
     void findCompleteSuffix() {
-        readFirstTimestamps(0, 0);
+        findArchivedTimestamp(this::findAtTimestamp);
     }
 
-    private void readFirstTimestamps(int origin, long maxArchivedTimestamp) {
+    /** Finds a timestamp that no archived event exceeds, or 0 if none is archived. It does not call the search's callback. */
+    void findArchivedTimestamp(LongConsumer consumer) {
+        readFirstTimestamps(0, 0, consumer);
+    }
+
+    private void readFirstTimestamps(int origin, long maxArchivedTimestamp, LongConsumer consumer) {
         if (origin == history.getOriginCount()) {
-            findAtTimestamp(maxArchivedTimestamp);
+            consumer.accept(maxArchivedTimestamp);
             return;
         }
         long firstIndex = history.getLog(origin).getStartPosition().index() + 1;
         if (firstIndex == 1) {
-            readFirstTimestamps(origin + 1, maxArchivedTimestamp);
+            readFirstTimestamps(origin + 1, maxArchivedTimestamp, consumer);
             return;
         }
         readLog(origin, HistoryQuery.ofRange(firstIndex, firstIndex, 1), page -> {
             long bound =
                     page.getEventCount() > 0 ? page.getEvent(0).getTimestamp() - 1 : history.getLastTimestamp(origin);
-            readFirstTimestamps(origin + 1, Math.max(maxArchivedTimestamp, bound));
+            readFirstTimestamps(origin + 1, Math.max(maxArchivedTimestamp, bound), consumer);
         });
     }
 

@@ -22,6 +22,7 @@ import static dev.mulberry.protocol.ExecutionReportEncoder.timestampEncodingOffs
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.CancelEndedEncoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
@@ -83,6 +84,15 @@ public final class ReportWriter {
         if (bothSides || (accountId != ALL_ACCOUNTS && accountId == event.getPostingAccountId())) {
             int offset = beginReport(output, type, origin, position, event);
             writeMakerFields(output.getBuffer().byteArray(), offset, event);
+        }
+    }
+
+    /** Appends {@code CancelEnded} if {@code event} ends a copy of a cancel of {@code accountId} without a report. */
+    public static void writeCancelEnded(FrameWriter output, int accountId, Event event) {
+        if (event.getType() == EventType.TOMBSTONE_REMOVED && event.getAccountId() == accountId) {
+            output.endFrame(output.beginFrame(new CancelEndedEncoder())
+                    .requestId(event.getRequestId())
+                    .instrumentId(event.getInstrumentId()));
         }
     }
 

@@ -41,6 +41,7 @@ final class RequestStatusRead {
     private final long queryId;
     private final long requestId;
     private final int instrumentId;
+    private final long queryMinTimestamp;
 
     RequestStatusRead(MergedHistory history, QueryStep step, RequestStatusQueryDecoder query) {
         this.history = history;
@@ -50,6 +51,7 @@ final class RequestStatusRead {
         queryId = query.queryId();
         requestId = query.requestId();
         instrumentId = query.instrumentId();
+        queryMinTimestamp = query.minTimestamp();
     }
 
     void start() {
@@ -58,7 +60,7 @@ final class RequestStatusRead {
                 ? LogPosition.getIndex(step.duplicatePosition())
                 : step.shard().getEngine().findFirstEventIndex(step.accountId(), requestId, instrumentId);
         if (firstIndex == 0) {
-            searchHistory(step.continuation(), Long.MIN_VALUE);
+            searchHistory(step.continuation(), queryMinTimestamp);
             return;
         }
         history.getLog(site).read(HistoryQuery.ofRange(firstIndex, Long.MAX_VALUE, MAX_ADJACENT_BYTES), page -> {
@@ -79,7 +81,7 @@ final class RequestStatusRead {
         if (duplicate || ORDER_ANSWER_TYPES.contains(first.decodeInto(event).getType())) {
             after.advanceTo(new Cursor().set(first.origin(), first.position() - 1));
         }
-        searchHistory(after, duplicate ? first.timestamp() : Long.MIN_VALUE);
+        searchHistory(after, duplicate ? first.timestamp() : queryMinTimestamp);
     }
 
     private boolean trySendAdjacentAnswer(int site, HistoryPage page) {
@@ -141,11 +143,25 @@ final class RequestStatusRead {
             }
         }
         MergedPage examined = page.truncate(eventCount);
-        step.sendPart(duplicate ? reports : wrapReports(examined), examined.endReached(), examined.next());
+        if (duplicate || !examined.endReached()) {
+            step.sendPart(duplicate ? reports : wrapReports(examined, 0), examined.endReached(), examined.next());
+        } else {
+            // This comes last, because retention can advance during the search.
+            new ArchivedRequestCheck(
+                            history,
+                            step.accountId(),
+                            requestId,
+                            archivedTimestamp -> step.sendLast(wrapReports(examined, archivedTimestamp)),
+                            this::sendFailure)
+                    .start();
+        }
     }
 
     private void addReports(LoggedEvent logged, Event decoded) {
         reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), decoded);
+        if (duplicate) {
+            ReportWriter.writeCancelEnded(reports, step.accountId(), decoded);
+        }
     }
 
     private boolean belongsToAnswer(Event candidate) {
@@ -166,10 +182,11 @@ final class RequestStatusRead {
                 : candidate.get(EventField.POSTING_REQUEST_ID) == requestId;
     }
 
-    private FrameWriter wrapReports(MergedPage examined) {
+    private FrameWriter wrapReports(MergedPage examined, long archivedTimestamp) {
         FrameWriter frames = new FrameWriter();
         RequestStatusEncoder status = frames.beginFrame(new RequestStatusEncoder())
                 .queryId(queryId)
+                .archivedThroughTimestamp(archivedTimestamp)
                 .last(Protocol.encodeBoolean(examined.endReached()));
         examined.next().writeTo(status::putCursor);
         frames.endFrame(status.putReports(reports.getBuffer(), 0, reports.getLength()));

@@ -188,6 +188,7 @@ final class ReportDispatcher {
             boolean fill = event.getType() == EventType.FILL;
             FrameWriter output = selectOutput(session, origin, fill);
             reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
+            ReportWriter.writeCancelEnded(output, session.getReportAccountId(), event);
             if (fill && origin == site) {
                 confirmations.addLocalFill(stream, position);
             }

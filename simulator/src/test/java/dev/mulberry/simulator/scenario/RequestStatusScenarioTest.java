@@ -1,0 +1,96 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Resolution;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.TargetResolver;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Scheduler;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RequestStatusScenarioTest extends Scenario {
+    @Test
+    void resolvingARecentPostingTakesNoLongerAfterManyFills() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<Post> oldPosting = postOffer(dealer, 90_000);
+        long initialNanos = measureResolution(dealer, postOffer(dealer, 9), 0);
+        fillOrders(connectTrader("a"), 2_000);
+        runForMillis(2_000);
+
+        assertThat(measureResolution(dealer, postOffer(dealer, 9), 0))
+                .isLessThan(initialNanos + TimeUnit.MILLISECONDS.toNanos(5));
+        measureResolution(dealer, oldPosting, 20_000);
+    }
+
+    @Test
+    void theStatusOfAnArchivedOrderIsNotEmpty() {
+        SimulatedClient trader = archiveFirstOrders();
+
+        assertThatThrownBy(() -> readStatus(trader, 1)).hasMessageContaining("HISTORY_EXPIRED");
+    }
+
+    @Test
+    void theStatusOfAPostingDoesNotOmitItsArchivedFills() {
+        archiveFirstOrders();
+
+        assertThatThrownBy(() -> readStatus(simulation.getClients().getFirst(), 1))
+                .hasMessageContaining("HISTORY_EXPIRED");
+    }
+
+    @Test
+    void theStatusOfARecentIdThatNeverRanIsEmpty() {
+        SimulatedClient trader = archiveFirstOrders();
+        runForMillis(62_000);
+        long lastCounterId = simulation.awaitOutcome(trader.buy(1)).getRequest().requestId();
+        long nowMicros = TimeUnit.NANOSECONDS.toMicros(
+                simulation.getCluster().getScheduler().getWallNanos());
+
+        assertThat(readStatus(trader, lastCounterId)).hasSize(1);
+        assertThat(readStatus(trader, lastCounterId + 1)).isEmpty();
+        assertThat(readStatus(trader, nowMicros)).isEmpty();
+    }
+
+    private SimulatedClient archiveFirstOrders() {
+        startClusterWithRetention();
+        postOffer(connectDealer("a"), 30_000);
+        SimulatedClient trader = connectTrader("a");
+        for (int round = 0; round < 200; round++) {
+            fillOrders(trader, 1);
+            runForMillis(20);
+        }
+        assertThat(awaitLeader("a")
+                        .getShard(0)
+                        .getHistory()
+                        .getLog(0)
+                        .getStartPosition()
+                        .index())
+                .isGreaterThan(10);
+        return trader;
+    }
+
+    private List<Report> readStatus(SimulatedClient client, long requestId) {
+        return simulation.awaitResult(client.sendQuery(Queries.readRequestStatus(getInstrument(), requestId)));
+    }
+
+    /** Cancels {@code posting}, and returns the nanoseconds that reading its fills then takes. */
+    private long measureResolution(SimulatedClient dealer, TrackedRequest<Post> posting, long expectedQuantity) {
+        TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(posting));
+        Scheduler scheduler = simulation.getCluster().getScheduler();
+        long startNanos = scheduler.getNowNanos();
+        Resolution resolution = simulation.awaitResult(
+                new TargetResolver(cancel.getRequest(), cancel.getReports().getLast(), dealer::sendQuery)
+                        .resolveTarget());
+        assertThat(resolution.hasRun()).isTrue();
+        assertThat(resolution.getFilledQuantity()).isEqualTo(expectedQuantity);
+        return scheduler.getNowNanos() - startNanos;
+    }
+}
