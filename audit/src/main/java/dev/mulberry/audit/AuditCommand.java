@@ -173,7 +173,10 @@ public final class AuditCommand implements Callable<Integer> {
                 if (schedule != null) {
                     faults.applySchedule(schedule);
                 } else if (previousRelease != null) {
-                    run.getRecorder().getIncidents().upgrades().add(faults.restartSites(seed, faultDuration));
+                    run.getRecorder()
+                            .getIncidents()
+                            .upgrades()
+                            .add(faults.restartSites(run.getRecorder().getOperatorSession(0), seed, faultDuration));
                 } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
                     faults.runMaintenance(maintenance, seed, faultDuration);

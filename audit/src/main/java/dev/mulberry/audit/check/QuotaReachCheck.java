@@ -173,6 +173,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         Holding best = order == null ? null : findBestHolding(order, fill);
         if (order != null
                 && best != null
+                && fill.wallNanos() > upgradeEndWallNanos
                 && TimeUnit.MILLISECONDS.toNanos(order.quotaWaitMillis()) > LinkHealth.MAX_ROUND_TRIP_NANOS) {
             findings.verifyRule(
                     Rule.PRICE_IS_PROTECTED,
@@ -234,7 +235,6 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         boolean isHalted = haltedInstrumentIds.contains(side.instrumentId())
                 || haltedInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
         return linkHealth.isHealthy()
-                        && event.wallNanos() > upgradeEndWallNanos
                         && !isHalted
                         && !book.isEmpty()
                         && book.first().rank() <= computeRank(side, order.price())

@@ -125,4 +125,12 @@ abstract class CheckFixture {
         builder.incidents.retirements().add(new Retirement(SITE_C, 0));
         return restingOrder;
     }
+
+    final void addUnfilledOrder(TimeInForce timeInForce, ReportType answer) {
+        Order unfilled = Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5)
+                .withTimeInForce(timeInForce);
+        builder.sendRequest(builder.trader, SITE_A, unfilled);
+        builder.expiryReason = Reason.NO_LOCAL_QUOTA;
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, unfilled, answer, 0), "ORDER_" + answer);
+    }
 }

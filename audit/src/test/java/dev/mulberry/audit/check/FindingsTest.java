@@ -196,14 +196,6 @@ class FindingsTest extends CheckFixture {
         };
     }
 
-    private void addUnfilledOrder(TimeInForce timeInForce, ReportType answer) {
-        Order unfilled = Order.buy(builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5)
-                .withTimeInForce(timeInForce);
-        builder.sendRequest(builder.trader, SITE_A, unfilled);
-        builder.expiryReason = Reason.NO_LOCAL_QUOTA;
-        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, unfilled, answer, 0), "ORDER_" + answer);
-    }
-
     private void increaseSoldOutPosting() {
         Post post = builder.addPosting(SITE_A, 5);
         builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);

@@ -3,6 +3,8 @@ package dev.mulberry.audit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.audit.record.Incidents;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 
 class QuotaReachCheckTest extends CheckFixture {
@@ -14,5 +16,21 @@ class QuotaReachCheckTest extends CheckFixture {
 
         builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
         assertThat(builder.findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void demandsThatRefusalsFetchQuotaDuringAnUpgrade() {
+        holdParkedOffer(3, () -> addUnfilledOrder(TimeInForce.IOC, ReportType.EXPIRED));
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+
+        assertThat(builder.findViolatedRules()).contains(Rule.REFUSAL_FETCHES_QUOTA);
+    }
+
+    @Test
+    void demandsThatNoFillableOrderRestsDuringAnUpgrade() {
+        holdParkedOffer(10, () -> addUnfilledOrder(TimeInForce.DAY, ReportType.RESTING));
+        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+
+        assertThat(builder.findViolatedRules()).contains(Rule.NO_FILLABLE_ORDER_RESTS);
     }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementTest {
     private static final int SETTLE_SECONDS = 200;
@@ -36,6 +37,24 @@ class PlacementTest {
         assertThat(site.runForSeconds(REPLICA_SETTLE_SECONDS, 30)).noneMatch(step -> step.group() == 0);
         assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
         assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void leadershipsLeaveAHotShardsNodeBeforeReplicasMove(int nodeCount) {
+        ModelSite site = new ModelSite(nodeCount, 3);
+        NodePlacement before = site.getPlacements().getFirst();
+        site.applyPeakLoad(0.3);
+
+        site.runForSeconds(SETTLE_SECONDS);
+
+        assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
+    }
+
+    @Test
+    @ExpectedToFail("The node gives up only one of its five leaderships")
+    void leadershipsLeaveAHotShardsNodeInASiteOf16Nodes() {
+        leadershipsLeaveAHotShardsNodeBeforeReplicasMove(16);
     }
 
     @ParameterizedTest

@@ -19,6 +19,8 @@ final class UsageMeter {
     /** A killed node's counters vanish with it, so they are sampled throughout. */
     private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
+    private static final long MAX_CLOCK_JITTER_MILLIS = 10;
+
     private record ProcessUsage(long cpuNanos, long diskBytes, long residentBytes) {
         ProcessUsage takeMaximum(ProcessUsage other) {
             return new ProcessUsage(
@@ -62,11 +64,22 @@ final class UsageMeter {
         long initialPauseMillis = getGcPauseMillis();
         clock.sleepUntilMillis(0);
         long initialCpuNanos = getCpuNanos(processId);
-        clock.sleepUntilMillis(endMillis);
-        long clockStepMillis =
-                System.currentTimeMillis() - clock.openInstant().toEpochMilli() - clock.getElapsedMillis();
+        long clockStepTimeMillis = Long.MIN_VALUE;
+        for (long timeMillis = 0; timeMillis < endMillis; timeMillis += SAMPLE_INTERVAL_MILLIS) {
+            if (measureClockStepMillis(clock) <= MAX_CLOCK_JITTER_MILLIS) {
+                clockStepTimeMillis = timeMillis;
+            }
+            clock.sleepUntilMillis(Math.min(endMillis, timeMillis + SAMPLE_INTERVAL_MILLIS));
+        }
         return new GeneratorUsage(
-                getCpuNanos(processId) - initialCpuNanos, getGcPauseMillis() - initialPauseMillis, clockStepMillis);
+                getCpuNanos(processId) - initialCpuNanos,
+                getGcPauseMillis() - initialPauseMillis,
+                measureClockStepMillis(clock),
+                clockStepTimeMillis);
+    }
+
+    private static long measureClockStepMillis(RunClock clock) {
+        return System.currentTimeMillis() - clock.openInstant().toEpochMilli() - clock.getElapsedMillis();
     }
 
     private static void sampleProcesses(LocalCluster cluster, Map<Long, ProcessUsage> usageByProcess) {

@@ -4,6 +4,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.record.GeneratorRecord;
 import dev.mulberry.testbed.record.Observations.AppliedFault;
+import dev.mulberry.testbed.record.Observations.GeneratorUsage;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.RunRecord;
@@ -27,15 +28,14 @@ final class StreamCheck {
     private final Int2ObjectHashMap<Stream> streams = new Int2ObjectHashMap<>();
     private final boolean isReferenceTimeKnown;
     private final long openEpochNanos;
+    private final GeneratorUsage usage;
 
     StreamCheck(CheckContext context) {
         this.context = context;
         RunRecord record = context.record();
         isReferenceTimeKnown = record.generators().stream().allMatch(StreamCheck::isReferenceTimeKnown);
-        // Local nodes follow the host's wall clock, while receipt times are monotonic.
-        long clockStepMillis =
-                record.generators().getFirst().observations().generatorUsage().clockStepMillis();
-        openEpochNanos = (record.description().openEpochMillis() + Math.max(0, clockStepMillis)) * 1_000_000;
+        usage = record.generators().getFirst().observations().generatorUsage();
+        openEpochNanos = record.description().openEpochMillis() * 1_000_000;
     }
 
     /** Reference time is a median, which one faulty clock cannot move but two can. Remote clocks are unknown. */
@@ -62,7 +62,11 @@ final class StreamCheck {
         }
         stream.lastPosition = report.position;
         stream.lastTimestamp = report.timestamp;
-        long leadNanos = report.timestamp - (openEpochNanos + report.receivedNanos);
+        // Local nodes follow the host's wall clock, while receipt times are monotonic.
+        long clockStepMillis = report.receivedNanos / 1_000_000 < usage.clockStepTimeMillis()
+                ? 0
+                : Math.max(0, usage.clockStepMillis());
+        long leadNanos = report.timestamp - (openEpochNanos + clockStepMillis * 1_000_000 + report.receivedNanos);
         if (isReferenceTimeKnown && leadNanos > MAX_TIMESTAMP_LEAD_NANOS) {
             context.violations()
                     .add(

@@ -57,6 +57,7 @@ public record Observations(
      * Resources that the generator's process, which includes any link emulator, used during the load.
      *
      * @param clockStepMillis how far the host's wall clock jumped during the load, as after a suspension
+     * @param clockStepTimeMillis the last time since the open at which that jump had not yet happened
      */
-    public record GeneratorUsage(long cpuNanos, long gcMillis, long clockStepMillis) {}
+    public record GeneratorUsage(long cpuNanos, long gcMillis, long clockStepMillis, long clockStepTimeMillis) {}
 }

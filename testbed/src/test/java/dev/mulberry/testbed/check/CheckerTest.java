@@ -284,6 +284,14 @@ class CheckerTest {
     }
 
     @Test
+    void detectsFutureTimestampBeforeAStepOfTheHostClock() {
+        venue.hostClockStepMillis = 30_000;
+        venue.hostClockStepTimeMillis = 10_000;
+        venue.addTrade(SITE_B, posting, 10).toList().forEach(view -> view.timestamp += 2_000_000_000L);
+        assertViolations(ViolationKind.FUTURE_TIMESTAMP);
+    }
+
+    @Test
     void detectsTimestampBeyondAStepOfTheHostClock() {
         venue.hostClockStepMillis = 30_000;
         venue.addTrade(SITE_B, posting, 10).toList().forEach(view -> view.timestamp += 32_000_000_000L);

@@ -41,6 +41,7 @@ public final class RecordBuilder {
     public final List<String> clusterFailures = new ArrayList<>();
     public final List<Observations.AppliedFault> faults = new ArrayList<>();
     public long hostClockStepMillis;
+    public long hostClockStepTimeMillis;
     public final List<SiteDigest> digests =
             new ArrayList<>(List.of(new SiteDigest(0, SITE_A, 7, true), new SiteDigest(0, SITE_B, 7, true)));
     public String symbol = "ACME";
@@ -142,7 +143,7 @@ public final class RecordBuilder {
                 List.of(),
                 null,
                 new ClusterUsage(0, 0, 0, 0, Map.of(), Map.of()),
-                new GeneratorUsage(0, 0, hostClockStepMillis),
+                new GeneratorUsage(0, 0, hostClockStepMillis, hostClockStepTimeMillis),
                 null);
         return new RunRecord(
                 new RunDescription("scripted", 3, 1, generatorCount, 0, 0, List.of(0)),
