@@ -73,7 +73,8 @@ public final class Node {
         storage = new ReplicaStorage(fileSystem);
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
-        controlLoop.addService(new DiskSpaceMonitor(context, controlContext, fileSystem));
+        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(context, controlContext, fileSystem);
+        controlLoop.addService(diskSpace);
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
         rulesNegotiator = new RulesNegotiator(context, controlContext, controlLoop, fileSystem);
         controlLoop.addService(rulesNegotiator);
@@ -81,6 +82,8 @@ public final class Node {
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);
+        controlLoop.addProblemSource(statuses::listProblems);
+        controlLoop.addProblemSource(diskSpace::listProblems);
         loopsByAddress.put(controlContext.getAddress(), controlLoop);
         for (int index = 0; index < settings.shardLoopCount(); index++) {
             addShardLoop(runtime.getLoopContext(Address.ofShard(nodeId, index)));
@@ -89,6 +92,7 @@ public final class Node {
             addGatewayLoop(runtime.getLoopContext(Address.ofGateway(nodeId, index)));
         }
         writeAheadLog = storage.openLog(settings.logBytes());
+        controlLoop.addService(new LogFileMonitor(controlContext, writeAheadLog));
         admission = new PeerAdmission(context, identityGuard, controlContext.getTimeSource());
         controlLoop.addProblemSource(admission.getRefusedPeers()::listProblems);
     }

@@ -253,6 +253,16 @@ public final class RaftGroup {
         return heldBytes + state.log.countBytes(finishedIndex, state.log.getLastIndex());
     }
 
+    /** Returns the size of the applied entries that are still in memory, for followers that lag. */
+    public long getRetainedBytes() {
+        return state.log.countBytes(state.log.getBaseIndex(), getAppliedIndex());
+    }
+
+    /** Discards all but about {@code maxBytes} of the applied entries. A follower that needs them fetches a snapshot. */
+    public void trimRetainedEntries(int maxBytes) {
+        state.log.discardThrough(Math.min(state.log.findBaseRetaining(maxBytes), state.persistent.getDurableIndex()));
+    }
+
     public RaftStatus getStatus() {
         Role role = state.getRole();
         boolean awaitsWitness = role.getLeaderId() == NO_NODE && state.registration.isAwaitingWitness();

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -53,6 +54,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     private final BackgroundApplier backgroundApplier;
     private final boolean appliesInBackground;
     private final StateTransfers transfers;
+    private final RaftSettings raftSettings;
     private final RaftGroup raftGroup;
     private final AwaitedEntries awaitedEntries;
 
@@ -88,9 +90,10 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.appliesInBackground =
                 group != Topology.CONTROL_GROUP && node.getSettings().backgroundApply();
         this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
+        this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
         this.raftGroup = new RaftGroup(
                 node.getNodeId(),
-                RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale()),
+                raftSettings,
                 new RaftCallbacks(),
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
@@ -158,6 +161,23 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     boolean isFetchingSnapshot() {
         return transfers.isFetchingSnapshot();
+    }
+
+    Optional<String> describeHistoryGap() {
+        return history.describeGap();
+    }
+
+    /** Restores one record at start. Beyond the host's budget, it also applies and discards the committed entries. Blocks. */
+    void replayRecord(DirectBuffer record, int offset, int length) throws IOException {
+        raftGroup.replayRecord(record, offset, length);
+        if (group == Topology.CONTROL_GROUP || host.getMemoryBudget().tryReserveReplayBytes(length)) {
+            return;
+        }
+        while (hasCommittedEntries()) {
+            raftGroup.applyEntries(maxRoundBytes);
+            host.getHistoryExecutor().runPendingTasks();
+        }
+        raftGroup.trimRetainedEntries(raftSettings.retainedBytes());
     }
 
     /** Returns the other members, the leader first because it has the newest events. */
@@ -266,6 +286,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                         leader,
                         stateMachine.isAwaitingRollbackCheck(),
                         history.isIntact(),
+                        host.isDiskStalled(),
                         snapshotFile.getDurableIndex(),
                         appliedBytes));
     }

@@ -58,7 +58,7 @@ final class ReplicaHistory {
     ReplicaHistory(Replica replica, ReplicaHost host, List<IndexAndHash> positions) throws IOException {
         this.replica = replica;
         this.fileSystem = host.getStorage().getFileSystem();
-        this.executor = host.getLoopContext().getBackgroundExecutor();
+        this.executor = host.getHistoryExecutor();
         this.settings = HistorySettings.DEFAULT
                 .withEncoding(
                         new HistoryPacker(), host.getNodeContext().getSettings().compressHistory())

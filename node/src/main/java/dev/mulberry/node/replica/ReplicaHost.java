@@ -53,6 +53,9 @@ public final class ReplicaHost implements Loop {
     private final Pipeline pipeline;
     private final TransferThrottle transferThrottle;
     private final HistoryArchive archive;
+    private final ReplayExecutor historyExecutor;
+    private final LogMemoryBudget memoryBudget;
+    private final StorageMonitor storageMonitor = new StorageMonitor(this, replicas);
     private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
@@ -71,6 +74,8 @@ public final class ReplicaHost implements Loop {
         this.pipeline = new Pipeline(replicas, node, loop);
         this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
         this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
+        this.historyExecutor = new ReplayExecutor(loop.getBackgroundExecutor());
+        this.memoryBudget = new LogMemoryBudget(node.getSettings(), replicas);
         storage.registerHost(this);
     }
 
@@ -84,7 +89,7 @@ public final class ReplicaHost implements Loop {
         Replica replica = new Replica(this, replicas.size(), group, stateMachine);
         replicas.add(replica);
         replicasByGroup[group] = replica;
-        storage.registerGroup(group, replica.getRaftGroup());
+        storage.registerReplica(replica);
         return replica;
     }
 
@@ -127,6 +132,7 @@ public final class ReplicaHost implements Loop {
     }
 
     void attachLog(WriteAheadLog log) {
+        historyExecutor.finishReplay();
         appender = log.createAppender(loop::wake);
         checkpointer =
                 new Checkpointer(log, appender, replicas, node.getSettings().logBytes());
@@ -148,6 +154,18 @@ public final class ReplicaHost implements Loop {
 
     TransferThrottle getTransferThrottle() {
         return transferThrottle;
+    }
+
+    ReplayExecutor getHistoryExecutor() {
+        return historyExecutor;
+    }
+
+    LogMemoryBudget getMemoryBudget() {
+        return memoryBudget;
+    }
+
+    boolean isDiskStalled() {
+        return storageMonitor.isDiskStalled();
     }
 
     HistoryArchive getArchive() {
@@ -217,7 +235,10 @@ public final class ReplicaHost implements Loop {
 
     private void runMaintenance(long nowNanos) {
         nextMaintenanceNanos = Loop.computeNextTick(nowNanos, MAINTENANCE_INTERVAL_NANOS);
-        boolean nodeHealthy = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS
+        boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
+        storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
+        memoryBudget.limitRetainedEntries();
+        boolean nodeHealthy = logProgresses
                 && !node.isWarmingUp()
                 && !node.isDiskNearlyFull()
                 && node.getClockGuard().mayStamp();

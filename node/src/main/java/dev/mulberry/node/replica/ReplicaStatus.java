@@ -9,6 +9,7 @@ import dev.mulberry.raft.RaftStatus;
  * @param leader whether it serves as the group's leader
  * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered
  * @param historyComplete false while it fetches missing or damaged history from its peers
+ * @param diskStalled whether it has stored no new entry for seconds because of its disk
  * @param snapshotIndex the log index of its newest durable snapshot
  * @param appliedBytes the size of the entries that it has applied since the node started, a measure of load
  */
@@ -19,6 +20,7 @@ public record ReplicaStatus(
         boolean leader,
         boolean awaitingRollbackCheck,
         boolean historyComplete,
+        boolean diskStalled,
         long snapshotIndex,
         long appliedBytes) {
     /** Above what a healthy follower of the hot shard defers. */
@@ -28,6 +30,7 @@ public record ReplicaStatus(
     public boolean isCaughtUp() {
         return raft.waitReason() == RaftStatus.WaitReason.NONE
                 && historyComplete
+                && !diskStalled
                 && raft.commitIndex() - raft.appliedIndex() <= MAX_READY_LAG_ENTRIES;
     }
 }

@@ -33,7 +33,7 @@ public final class ReplicaStorage {
     private final FileSystem fileSystem;
     private final SnapshotStore snapshots;
     private final List<ReplicaHost> hosts = new ArrayList<>();
-    private final Map<Integer, RaftGroup> raftGroups = new TreeMap<>();
+    private final Map<Integer, Replica> replicasByGroup = new TreeMap<>();
     private final Set<Integer> replayedGroups = new TreeSet<>();
     private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
 
@@ -84,8 +84,9 @@ public final class ReplicaStorage {
 
     /** Returns the size of the largest group that the directory holds, or 0. Call it before the loops run. */
     public int getMaxVoterCount() {
-        return raftGroups.values().stream()
-                .mapToInt(group -> group.getConfiguration().voters().size())
+        return replicasByGroup.values().stream()
+                .mapToInt(replica ->
+                        replica.getRaftGroup().getConfiguration().voters().size())
                 .max()
                 .orElse(0);
     }
@@ -102,8 +103,8 @@ public final class ReplicaStorage {
         hosts.add(host);
     }
 
-    void registerGroup(int group, RaftGroup raftGroup) {
-        raftGroups.put(group, raftGroup);
+    void registerReplica(Replica replica) {
+        replicasByGroup.put(replica.getGroup(), replica);
     }
 
     void reportDamagedSnapshot(int group) {
@@ -113,30 +114,32 @@ public final class ReplicaStorage {
     /** Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the evidence. */
     private void recordLostLogs(WriteAheadLog log) throws IOException {
         List<Integer> lostGroups = new ArrayList<>();
-        raftGroups.forEach((group, raftGroup) -> {
+        replicasByGroup.forEach((group, replica) -> {
             // Every checkpoint writes a record before its snapshot, so a snapshot without records has lost its log.
             boolean isLost =
                     log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
             // An empty log counts as lost without a record.
-            if (isLost && raftGroup.getLastIndex() > 0) {
+            if (isLost && replica.getRaftGroup().getLastIndex() > 0) {
                 lostGroups.add(group);
             }
         });
         DirectBuffer lossRecord = new UnsafeBuffer(RaftGroup.createLossRecord());
         log.recordLoss(lostGroups, lossRecord);
-        lostGroups.forEach(group -> replayRecord(group, lossRecord, 0, lossRecord.capacity()));
+        for (int group : lostGroups) {
+            replayRecord(group, lossRecord, 0, lossRecord.capacity());
+        }
         for (int group : damagedSnapshotGroups) {
             snapshots.delete(group);
         }
     }
 
-    private void replayRecord(int group, DirectBuffer buffer, int offset, int length) {
-        RaftGroup raftGroup = raftGroups.get(group);
-        if (raftGroup == null) {
+    private void replayRecord(int group, DirectBuffer buffer, int offset, int length) throws IOException {
+        Replica replica = replicasByGroup.get(group);
+        if (replica == null) {
             throw new IllegalStateException("the write-ahead log holds shard " + group
                     + ", which the configuration lacks; the shard count is fixed when the cluster is created");
         }
         replayedGroups.add(group);
-        raftGroup.replayRecord(buffer, offset, length);
+        replica.replayRecord(buffer, offset, length);
     }
 }

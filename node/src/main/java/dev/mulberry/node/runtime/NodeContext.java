@@ -30,6 +30,7 @@ public final class NodeContext {
     private volatile boolean rulesVersionReported;
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
+    private volatile boolean importPaused;
     private volatile long catchUpEndNanos;
     private volatile boolean draining;
     private volatile boolean warmingUp;
@@ -167,6 +168,15 @@ public final class NodeContext {
 
     public void setDiskNearlyFull(boolean diskNearlyFull) {
         this.diskNearlyFull = diskNearlyFull;
+    }
+
+    /** Returns whether so little disk space is left that the other sites' events must wait too. */
+    public boolean isImportPaused() {
+        return importPaused;
+    }
+
+    public void setImportPaused(boolean importPaused) {
+        this.importPaused = importPaused;
     }
 
     /** Returns whether the node replicates already, but should not lead until its code is compiled. */

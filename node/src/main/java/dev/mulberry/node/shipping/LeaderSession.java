@@ -218,9 +218,12 @@ final class LeaderSession {
                 incarnation == 0 ? 0 : engine.getCutoffIndex(site, incarnation - 1),
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
-                        && node.getClockGuard().hasReference(),
+                        && node.getClockGuard().hasReference()
+                        && !node.isImportPaused(),
                 engine.isReachable(site),
-                isRemote ? getPeer(site).contact.isSilent(nowNanos) : !(rollbackCheck.hasPassed() && shard.canStamp()),
+                isRemote
+                        ? getPeer(site).contact.isSilent(nowNanos)
+                        : !(rollbackCheck.hasPassed() && shard.canStamp() && !node.isImportPaused()),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 

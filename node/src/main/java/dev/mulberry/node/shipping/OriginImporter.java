@@ -104,6 +104,9 @@ final class OriginImporter {
 
     /** Proposes at most one command, and returns whether it made progress. */
     boolean proposeNextEvents(long nowNanos) {
+        if (shard.getNodeContext().isImportPaused()) {
+            return false;
+        }
         ReceivedBatch batch = queue.peekBatch();
         isCatchingUp &= batch != null;
         if (isInsideMatch && hasMatchEnded(batch)) {

@@ -4,6 +4,7 @@ import dev.mulberry.clock.ClockStatus;
 import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.replica.StorageFault;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeContext;
@@ -71,6 +72,7 @@ public final class NodeMetrics implements MultiCollector {
     public MetricSnapshots collect() {
         List<MetricSnapshot> metrics = new ArrayList<>(collectNodeGauges());
         metrics.addAll(collectReplicaGauges());
+        metrics.add(collectStorageFaults());
         metrics.add(createHistogram("loop_iteration_seconds", "Busy time of one iteration", loopIterations));
         metrics.add(createHistogram("stage_seconds", "Duration of one stage of the order path", stages));
         metrics.add(createHistogram("log_commit_seconds", "Time to write and sync one batch", logCommits));
@@ -118,6 +120,22 @@ public final class NodeMetrics implements MultiCollector {
                         replica -> toNumber(replica.awaitingRollbackCheck())),
                 createReplicaGauge("applied_index", "Last applied log index", replica ->
                         (double) replica.raft().appliedIndex()));
+    }
+
+    private MetricSnapshot collectStorageFaults() {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name(PREFIX + "storage_fault")
+                .help("1 while the node's storage has this fault");
+        List<StorageFault.Kind> currentKinds = node.getReplicaStatuses().getStorageFaults().stream()
+                .map(StorageFault::kind)
+                .toList();
+        for (StorageFault.Kind kind : StorageFault.Kind.values()) {
+            gauge.dataPoint(new GaugeDataPointSnapshot(
+                    toNumber(currentKinds.contains(kind)),
+                    Labels.of("kind", kind.name().toLowerCase(Locale.ROOT)),
+                    null));
+        }
+        return gauge.build();
     }
 
     private MetricSnapshot createReplicaGauge(String name, String help, ToDoubleFunction<ReplicaStatus> reader) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.node.Node;
 import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.replica.StorageFault;
 import dev.mulberry.raft.RaftStatus;
 import dev.mulberry.server.config.NodeAddresses;
 import java.io.IOException;
@@ -38,6 +39,11 @@ public record Readiness(boolean ready, String description) {
         }
         if (node.getContext().getReferenceData().isOwnInstallationRetired()) {
             return notReady("its data directory belongs to a retired site");
+        }
+        for (StorageFault fault : node.getReplicaStatuses().getStorageFaults()) {
+            if (fault.kind() != StorageFault.Kind.ARCHIVE_FAILED) {
+                return notReady(fault.description());
+            }
         }
         List<String> identityProblems = node.getIdentityGuard().listProblems();
         if (!identityProblems.isEmpty()) {

@@ -14,9 +14,15 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -36,6 +42,7 @@ class RingLogWriterTest {
     private static final long SMALL_LOG_BYTES = 512 << 10;
     private static final long LARGE_LOG_BYTES = 4 << 20;
     private static final int PIPE_BYTES = 64 << 10;
+    private static final int O_DSYNC = 0x1000;
 
     private final Path directory;
 
@@ -56,6 +63,24 @@ class RingLogWriterTest {
         assertThat(WriteAheadLog.listPaths(new LocalFileSystem(directory))).hasSizeGreaterThan(16);
         assertThat(replayValues())
                 .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+    }
+
+    /** The ring submits no fsync, so a completed write is durable only because of the descriptor's flag. */
+    @Test
+    void ringWritesEverySegmentThroughADescriptorThatFlushesEachWrite() throws Exception {
+        try (Fixture fixture = new Fixture(SMALL_LOG_BYTES, Sockets.createIoHandlerFactory(), this::createRingLink)) {
+            assumeTrue(fixture.usesRing);
+            Set<String> segmentPaths = new HashSet<>();
+            while (segmentPaths.size() < 3) {
+                fixture.commitRecord(0, 0, 100);
+                segmentPaths.add(fixture.log.getSegmentPath());
+                fixture.commitRecord(0, 0, 100);
+
+                assertThat(readOpenFlags(directory.resolve(fixture.log.getSegmentPath() + ".ring")))
+                        .singleElement()
+                        .matches(flags -> (flags & O_DSYNC) != 0, "has O_DSYNC");
+            }
+        }
     }
 
     @Test
@@ -107,6 +132,35 @@ class RingLogWriterTest {
             assertThat(blockedPosition).isLessThan(position);
             assertThat(appender.getDurablePosition()).isGreaterThanOrEqualTo(position);
         }
+    }
+
+    /** A second name for the segment's file tells the ring's descriptor from the writer thread's. */
+    private Path createRingLink(String segmentPath) {
+        try {
+            return Files.createLink(directory.resolve(segmentPath + ".ring"), directory.resolve(segmentPath));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the flags of each descriptor of this process that was opened as {@code path}. */
+    private static List<Integer> readOpenFlags(Path path) throws IOException {
+        Path realPath = path.toRealPath();
+        List<Integer> flags = new ArrayList<>();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    if (Files.readSymbolicLink(descriptor).equals(realPath)) {
+                        String line = Files.readAllLines(Path.of("/proc/self/fdinfo/" + descriptor.getFileName()))
+                                .get(1);
+                        flags.add(Integer.parseInt(line.replace("flags:\t", ""), 8));
+                    }
+                } catch (NoSuchFileException _) {
+                    // Another thread has closed the descriptor.
+                }
+            }
+        }
+        return flags;
     }
 
     private RandomAccessFile createPipe() throws Exception {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node, from its start to its death. It takes the place of the server's threads and sockets. */
 final class NodeProcess implements NodeRuntime {
+    private static final long ARCHIVE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long NTP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long NTP_UNCERTAINTY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -232,6 +233,15 @@ final class NodeProcess implements NodeRuntime {
                 stopOnDiskError(e);
             }
         });
+    }
+
+    /** Like {@link #scheduleDiskAccess}, but also waits while the archive volume hangs. */
+    void scheduleArchiveAccess(BackgroundExecutor.Action access) {
+        if (host.isArchiveHung()) {
+            scheduleAt(scheduler.getNowNanos() + ARCHIVE_RETRY_NANOS, () -> scheduleArchiveAccess(access));
+        } else {
+            scheduleDiskAccess(access);
+        }
     }
 
     void setPaused(boolean paused) {

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedExecutor implements BackgroundExecutor {
     private final Queue<Action> tasks = new ArrayDeque<>();
     private final Queue<Action> reads = new ArrayDeque<>();
-    private final NodeProcess process;
+    private final Consumer<Action> accessScheduler;
     private final Consumer<Runnable> completionQueue;
     private boolean isReadTurn;
 
-    SimulatedExecutor(NodeProcess process, Consumer<Runnable> completionQueue) {
-        this.process = process;
+    SimulatedExecutor(Consumer<Action> accessScheduler, Consumer<Runnable> completionQueue) {
+        this.accessScheduler = accessScheduler;
         this.completionQueue = completionQueue;
     }
 
@@ -37,7 +37,7 @@ final class SimulatedExecutor implements BackgroundExecutor {
             completionQueue.accept(() -> completion.accept(result));
         });
         if (tasks.size() + reads.size() == 1) {
-            process.scheduleDiskAccess(this::runNextTask);
+            accessScheduler.accept(this::runNextTask);
         }
     }
 
@@ -46,7 +46,7 @@ final class SimulatedExecutor implements BackgroundExecutor {
         isReadTurn = !reads.isEmpty() && (tasks.isEmpty() || !isReadTurn);
         (isReadTurn ? reads : tasks).remove().run();
         if (!tasks.isEmpty() || !reads.isEmpty()) {
-            process.scheduleDiskAccess(this::runNextTask);
+            accessScheduler.accept(this::runNextTask);
         }
     }
 }

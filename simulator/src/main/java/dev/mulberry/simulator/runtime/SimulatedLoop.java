@@ -29,6 +29,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private final int address;
     private final BackgroundExecutor backgroundExecutor;
     private final BackgroundExecutor snapshotExecutor;
+    private final BackgroundExecutor archiveExecutor;
     private @Nullable Loop loop;
     private boolean isWakePending;
     private long deadlineNanos = Loop.NO_DEADLINE;
@@ -42,8 +43,9 @@ final class SimulatedLoop implements LoopContext, Transport {
         this.scheduler = scheduler;
         this.clock = clock;
         this.address = address;
-        backgroundExecutor = new SimulatedExecutor(process, this::addInput);
-        snapshotExecutor = new SimulatedExecutor(process, this::addInput);
+        backgroundExecutor = new SimulatedExecutor(process::scheduleDiskAccess, this::addInput);
+        snapshotExecutor = new SimulatedExecutor(process::scheduleDiskAccess, this::addInput);
+        archiveExecutor = new SimulatedExecutor(process::scheduleArchiveAccess, this::addInput);
     }
 
     @Override
@@ -69,6 +71,11 @@ final class SimulatedLoop implements LoopContext, Transport {
     @Override
     public BackgroundExecutor getSnapshotExecutor() {
         return snapshotExecutor;
+    }
+
+    @Override
+    public BackgroundExecutor getArchiveExecutor() {
+        return archiveExecutor;
     }
 
     @Override

@@ -37,6 +37,7 @@ public final class SimulatedNode {
     private MemoryFileSystem disk = new MemoryFileSystem();
     private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
     private boolean isDiskHung;
+    private boolean isArchiveHung;
     private double busyShare;
     private @Nullable NodeProcess process;
 
@@ -183,6 +184,12 @@ public final class SimulatedNode {
         return () -> setDiskHung(false);
     }
 
+    /** Blocks every access to the archive volume. */
+    public Fault hangArchive() {
+        isArchiveHung = true;
+        return () -> isArchiveHung = false;
+    }
+
     /** Sets the share of time for which the node measures its busiest loop to be busy. Its steps take no longer. */
     public void setBusyShare(double share) {
         busyShare = share;
@@ -204,6 +211,7 @@ public final class SimulatedNode {
     public void healAll() {
         setPaused(false);
         setDiskHung(false);
+        isArchiveHung = false;
         setDiskLatency(NORMAL_DISK_LATENCY);
         disk.setFailNextSync(false);
         disk.failAfterChanges(Long.MAX_VALUE);
@@ -227,6 +235,10 @@ public final class SimulatedNode {
 
     double getBusyShare() {
         return busyShare;
+    }
+
+    boolean isArchiveHung() {
+        return isArchiveHung;
     }
 
     boolean isDiskHung() {

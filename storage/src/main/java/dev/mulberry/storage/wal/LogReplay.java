@@ -157,7 +157,7 @@ final class LogReplay {
         return offset > 0;
     }
 
-    private void replayRecords(UnsafeBuffer payload) {
+    private void replayRecords(UnsafeBuffer payload) throws IOException {
         int offset = 0;
         while (offset < payload.capacity()) {
             int length = RecordHeader.getLength(payload, offset);

@@ -33,6 +33,9 @@ final class SegmentFiles implements Closeable {
     private final FileSystem fileSystem;
     private boolean isDamaged;
 
+    /** The files that the manifest counts. */
+    private volatile List<String> recordedPaths = List.of();
+
     SegmentFiles(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
     }
@@ -94,6 +97,15 @@ final class SegmentFiles implements Closeable {
         return entries.getLast().path;
     }
 
+    /** Thread-safe. */
+    void verifyFilesExist() throws IOException {
+        for (String path : recordedPaths) {
+            if (!fileSystem.exists(path)) {
+                throw new IOException(path + " was deleted while the write-ahead log was open");
+            }
+        }
+    }
+
     /** Requires that every file of the pool is synced. */
     private void writeManifest() throws IOException {
         long totalBytes = 0;
@@ -104,6 +116,7 @@ final class SegmentFiles implements Closeable {
         if (!manifest.equals(PoolManifest.readFrom(fileSystem))) {
             manifest.writeTo(fileSystem);
         }
+        recordedPaths = entries.stream().map(Entry::path).toList();
     }
 
     private Entry createFile() throws IOException {

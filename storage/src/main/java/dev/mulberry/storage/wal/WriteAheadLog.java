@@ -96,6 +96,11 @@ public final class WriteAheadLog implements Closeable {
         return SegmentFiles.listPaths(fileSystem);
     }
 
+    /** Throws if a file of the open log has been deleted. Writes to it would still succeed, but survive no restart. Blocks. */
+    public void verifyFilesExist() throws IOException {
+        files.verifyFilesExist();
+    }
+
     /**
      * Returns whether a replay since the last {@link #recordLoss} found proof that durable records were lost. A lost end can
      * leave no proof.

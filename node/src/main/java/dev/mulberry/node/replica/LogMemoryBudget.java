@@ -1,0 +1,53 @@
+package dev.mulberry.node.replica;
+
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.raft.RaftSettings;
+import java.util.List;
+
+/** Bounds the heap that the log entries of one loop's replicas take. Each shard loop has an equal part of the node's budget. */
+final class LogMemoryBudget {
+    /** The fraction of the heap for applied entries that leaders keep because a follower lags. */
+    private static final int RETENTION_DIVISOR = 8;
+
+    /** The fraction of the heap for replayed entries that wait until the loops start. */
+    private static final int REPLAY_DIVISOR = 4;
+
+    private final List<Replica> replicas;
+    private final long minRetainedBytes;
+    private final long maxExcessBytes;
+    private long remainingReplayBytes;
+
+    LogMemoryBudget(NodeSettings settings, List<Replica> replicas) {
+        long loopHeapBytes = settings.heapBytes() / settings.bufferScale() / settings.shardLoopCount();
+        this.replicas = replicas;
+        minRetainedBytes =
+                RaftSettings.DEFAULTS.divideSizes(settings.bufferScale()).retainedBytes();
+        maxExcessBytes = loopHeapBytes / RETENTION_DIVISOR;
+        remainingReplayBytes = loopHeapBytes / REPLAY_DIVISOR;
+    }
+
+    /** Counts a replayed record of {@code length} bytes, and returns whether its entries may stay in memory unapplied. */
+    boolean tryReserveReplayBytes(int length) {
+        remainingReplayBytes -= length;
+        return remainingReplayBytes >= 0;
+    }
+
+    /** Shortens all logs by one factor if they exceed the budget together, so that a busy shard keeps the most. */
+    void limitRetainedEntries() {
+        long totalExcessBytes = 0;
+        for (Replica replica : replicas) {
+            totalExcessBytes += getExcessBytes(replica);
+        }
+        if (totalExcessBytes > maxExcessBytes) {
+            double keptShare = (double) maxExcessBytes / totalExcessBytes;
+            for (Replica replica : replicas) {
+                replica.getRaftGroup()
+                        .trimRetainedEntries((int) (minRetainedBytes + keptShare * getExcessBytes(replica)));
+            }
+        }
+    }
+
+    private long getExcessBytes(Replica replica) {
+        return Math.max(0, replica.getRaftGroup().getRetainedBytes() - minRetainedBytes);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.control.ClusterStatus;
+import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
+class StorageFaultScenarioTest extends Scenario {
+    @Test
+    void nodeWithAHungDiskIsNotReadyAndIsNamed() {
+        startCluster();
+        SimulatedNode node = getNode("a3");
+        Fault hang = node.hangDisk();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(6000);
+
+        assertThat(node.getNode().isReady()).isFalse();
+        assertThat(listProblems()).anyMatch(problem -> problem.startsWith("a3: its disk"));
+
+        hang.heal();
+        simulation.awaitReadiness();
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void nodeStopsWhenItsLogIsDeleted() {
+        startCluster();
+        SimulatedNode node = getNode("a3");
+
+        node.getDisk().listPaths("wal/").forEach(node.getDisk()::removeFile);
+        runForMillis(1500);
+
+        assertThat(node.isRunning()).isFalse();
+    }
+
+    @Test
+    void siteTradesWhileItsArchiveHangs() {
+        startClusterWithRetention();
+        List<Fault> hangs = simulation.getNodes("a").stream()
+                .map(SimulatedNode::hangArchive)
+                .toList();
+        postOffer(connectDealer("a"), 300_000);
+        SimulatedClient trader = connectTrader("a");
+        for (int round = 0; round < 300; round++) {
+            fillOrders(trader, 1);
+            runForMillis(100);
+        }
+
+        assertThat(getNode("a1").getDisk().listPaths("archive/")).isEmpty();
+        assertThat(simulation.getNodes("a")).allMatch(node -> node.getNode().isReady());
+        assertThat(listProblems()).hasSize(3).allMatch(problem -> problem.contains("its archive"));
+
+        hangs.forEach(Fault::heal);
+        runForMillis(1000);
+        assertThat(getNode("a1").getDisk().listPaths("archive/")).isNotEmpty();
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void importsLeaveTheLastDiskSpaceToCancels() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        var posting = postOffer(dealer, 300_000);
+        SimulatedClient trader = connectTrader("b");
+        simulation
+                .getNodes("a")
+                .forEach(node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (64 << 10)));
+        runForMillis(600);
+
+        // Sites b and c must catch up with each other without waiting for a.
+        Fault cut = dropMessages(Links.between("b", "c"));
+        fillOrders(trader, 150);
+        runForMillis(3000);
+        fillOrders(trader, 150);
+        long lastIndex = getEngine("b").getLastIndex(1);
+        cut.heal();
+        runForMillis(8000);
+
+        assertThat(simulation.getNodes("a")).allMatch(SimulatedNode::isRunning);
+        assertThat(getEngine("b").getConfirmedIndex(1)).isGreaterThanOrEqualTo(lastIndex);
+        assertThat(listProblems()).anyMatch(problem -> problem.startsWith("a1: its disk has no space"));
+        simulation.awaitAnswer(dealer.cancel(posting));
+        assertThat(getEngine("a")
+                        .isFillable(
+                                posting.getAccountId(),
+                                posting.getRequest().requestId(),
+                                getInstrument().id()))
+                .isFalse();
+    }
+
+    @Test
+    void historyThatNoReplicaCanRepairIsNamed() {
+        startCluster();
+        postOffer(connectDealer("a"), 300_000);
+        SimulatedClient trader = connectTrader("a");
+        while (listSegments(getNode("a1")).size() < 5) {
+            fillOrders(trader, 1);
+        }
+        String path = listSegments(getNode("a1")).getFirst();
+        byte[] contents = getNode("a1").getDisk().getContents(path);
+        simulation
+                .getNodes("a")
+                .forEach(node -> node.getDisk().removeFile(listSegments(node).getFirst()));
+        cyclePower("a");
+        runForMillis(3000);
+
+        assertThat(listProblems()).anyMatch(problem -> problem.matches("a2: events 1 to [0-9]+ of history/0-0 .*"));
+
+        getNode("a1").kill();
+        getNode("a1").getDisk().setContents(path, contents);
+    }
+
+    private static List<String> listSegments(SimulatedNode node) {
+        return node.getDisk().listPaths("history/0-0/0");
+    }
+
+    private List<String> listProblems() {
+        return ControlJson.decodeValue(runCommand("a", "status"), ClusterStatus.class)
+                .problems();
+    }
+}
