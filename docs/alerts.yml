@@ -30,6 +30,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} nodes of site {{ $labels.site }} have disk space for cancels only."
+      - alert: MulberryStorageFault
+        expr: mulberry_storage_fault == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the storage fault {{ $labels.kind }}. mulberry status names the remedy."
       # Both other sites have lost it. The second term leaves a site that is down to the first rule.
       - alert: MulberrySiteCutOff
         expr: >-
