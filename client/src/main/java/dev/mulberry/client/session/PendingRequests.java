@@ -296,7 +296,7 @@ final class PendingRequests {
         if (appliesToEveryCopy(reason)) {
             entry.uncertain = false;
         }
-        entry.uncertain |= reason == Reason.OUTCOME_UNKNOWN;
+        entry.uncertain |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;
         // A new instrument reaches each node separately, and a cancel carries no cursor that would wait for it.
         boolean instrumentExpected = reason == Reason.UNKNOWN_INSTRUMENT && nowNanos < entry.expiryNanos;
         boolean retry = entry.request.isCancel()

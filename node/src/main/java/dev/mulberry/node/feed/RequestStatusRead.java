@@ -8,7 +8,6 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.protocol.RequestStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -194,14 +193,6 @@ final class RequestStatusRead {
     }
 
     private void sendFailure(Reason failure) {
-        if (!duplicate) {
-            step.sendReadFailure(queryId, failure);
-            return;
-        }
-        reports.endFrame(reports.beginFrame(new RequestRejectedEncoder())
-                .requestId(requestId)
-                .reason(Reason.OUTCOME_UNKNOWN)
-                .detail("the request has already run, and its answer cannot be read from history: " + failure));
-        step.sendLast(reports);
+        step.sendReadFailure(queryId, failure);
     }
 }

@@ -7,10 +7,12 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.QueryRejectedDecoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,10 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
 
     private static final Rejection ANSWER_UNAVAILABLE =
             new Rejection(Reason.OUTCOME_UNKNOWN, "the request has already run, and its answer could not be read");
+
+    /** A client retries a cancel after {@code OUTCOME_UNKNOWN}, which would never end. */
+    private static final Rejection CANCEL_ANSWER_ARCHIVED =
+            new Rejection(Reason.HISTORY_EXPIRED, "the cancel has already run, and its answer has been archived");
 
     private final Map<Session, Backlog> backlogsBySession = new HashMap<>();
     private final GatewayContext context;
@@ -60,7 +66,11 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
                 new PendingQuery(shardId, frame, session.getAccount().id(), new Cursor());
         query.duplicatePosition = firstPosition;
         context.getCounter("gateway_repeated_answers").increment();
-        enqueueCall(new Call(session, query, _ -> context.rejectRequest(session, requestId, ANSWER_UNAVAILABLE)));
+        boolean isCancel = command.cancel;
+        enqueueCall(new Call(session, query, failure -> {
+            boolean isFinal = isCancel && failure.getReason() == Reason.HISTORY_EXPIRED;
+            context.rejectRequest(session, requestId, isFinal ? CANCEL_ANSWER_ARCHIVED : ANSWER_UNAVAILABLE);
+        }));
     }
 
     private void enqueueCall(Call call) {
@@ -76,6 +86,17 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         } else {
             backlog.newCalls.add(call);
         }
+    }
+
+    private static @Nullable Rejection findQueryRejection(DirectBuffer frames) {
+        List<Rejection> rejections = new ArrayList<>();
+        new FrameReader().read(frames, 0, frames.capacity(), frame -> {
+            if (frame.getTemplateId() == QueryRejectedDecoder.TEMPLATE_ID) {
+                QueryRejectedDecoder rejected = frame.decode(new QueryRejectedDecoder());
+                rejections.add(new Rejection(rejected.reason(), rejected.detail()));
+            }
+        });
+        return rejections.isEmpty() ? null : rejections.getFirst();
     }
 
     private Backlog getBacklog(Session session) {
@@ -134,6 +155,11 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
 
         @Override
         public void onResult(DirectBuffer frames, boolean last) {
+            Rejection repeatFailure = query.duplicatePosition == 0 ? null : findQueryRejection(frames);
+            if (repeatFailure != null) {
+                onFailure(repeatFailure);
+                return;
+            }
             session.getOutput().appendFrames(frames, 0, frames.capacity());
             if (query.duplicatePosition != 0 && !session.isClosed()) {
                 new FrameReader().read(frames, 0, frames.capacity(), this::confirmRepeatedFill);

@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.workload;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -30,7 +31,8 @@ final class ApplicationStore {
     /** Returns the requests that ran or may have run, and that may be sent to {@code site} again. */
     List<TrackedRequest<?>> listResendableRequests(int site) {
         return requests.stream()
-                .filter(tracked -> !tracked.getRequest().isCancel() && tracked.getSite() == site)
+                .filter(tracked -> tracked.getRequest() instanceof Cancel
+                        || (!tracked.getRequest().isCancel() && tracked.getSite() == site))
                 .filter(tracked -> !tracked.mayHaveReachedLostSite())
                 .filter(tracked -> !tracked.getReports().isEmpty() || tracked.getReason() == Reason.OUTCOME_UNKNOWN)
                 .toList();

@@ -9,6 +9,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Resolution;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.TargetResolver;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.workload.SimulatedClient;
@@ -59,6 +60,23 @@ class RequestStatusScenarioTest extends Scenario {
         assertThat(readStatus(trader, nowMicros)).isEmpty();
     }
 
+    @Test
+    void theResendOfACancelWhoseAnswerIsArchivedEndsAsUnknown() {
+        startClusterWithRetention();
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(postOffer(dealer, 9)));
+        postOffer(dealer, 30_000);
+        // Requests at another site evict nothing from this site's request table.
+        SimulatedClient trader = connectTrader("b");
+        long cancelIndex = cancel.getReports().getLast().eventId().position();
+        for (int round = 0; round < 5_000 && countArchivedEvents() < cancelIndex; round++) {
+            fillOrders(trader, 1);
+            runForMillis(20);
+        }
+
+        assertThat(simulation.awaitOutcome(dealer.repeat(cancel)).getReason()).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    }
+
     private SimulatedClient archiveFirstOrders() {
         startClusterWithRetention();
         postOffer(connectDealer("a"), 30_000);
@@ -67,14 +85,17 @@ class RequestStatusScenarioTest extends Scenario {
             fillOrders(trader, 1);
             runForMillis(20);
         }
-        assertThat(awaitLeader("a")
-                        .getShard(0)
-                        .getHistory()
-                        .getLog(0)
-                        .getStartPosition()
-                        .index())
-                .isGreaterThan(10);
+        assertThat(countArchivedEvents()).isGreaterThan(10);
         return trader;
+    }
+
+    private long countArchivedEvents() {
+        return awaitLeader("a")
+                .getShard(0)
+                .getHistory()
+                .getLog(0)
+                .getStartPosition()
+                .index();
     }
 
     private List<Report> readStatus(SimulatedClient client, long requestId) {
