@@ -255,8 +255,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         router = new ApplicationRouter(
                 id.dropCopy(),
                 orders,
-                new SecurityLists(venue, queues.getQuerySteps(), memory, layer::sendMessage),
-                new BookFeeds(venue, directory, queues.getBookSteps(), memory, layer::sendMessage),
+                new SecurityLists(venue, context.listQueries(), queues.getQuerySteps(), memory, layer::sendMessage),
+                new BookFeeds(
+                        venue,
+                        directory,
+                        queues.getBookSteps(),
+                        memory,
+                        layer::sendMessage,
+                        state.cursor()::recordBook),
                 queues.getQuerySteps(),
                 layer::sendMessage);
         return venueBridge.start(state.cursor(), orders).andThen(PagedTask.of(() -> requestsResumed.complete(true)));

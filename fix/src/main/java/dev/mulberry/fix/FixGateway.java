@@ -3,6 +3,7 @@ package dev.mulberry.fix;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.marketdata.SerialQueries;
 import dev.mulberry.fix.message.FixFrameDecoder;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.order.InstrumentChecks;
@@ -69,6 +70,7 @@ public final class FixGateway implements AutoCloseable {
                 new GroupCommit(store, eventLoop),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_TO_BUDGET_RATIO),
                 new InstrumentChecks(),
+                new SerialQueries(eventLoop),
                 new HashMap<>(),
                 new HashMap<>());
         context = shared;

@@ -3,6 +3,7 @@ package dev.mulberry.fix;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.marketdata.SerialQueries;
 import dev.mulberry.fix.order.InstrumentChecks;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.store.Store;
@@ -24,6 +25,7 @@ record GatewayContext(
         GroupCommit commit,
         MemoryBudget memory,
         InstrumentChecks instrumentChecks,
+        SerialQueries listQueries,
         Map<SessionId, FixConnection> connections,
         Map<SessionId, SessionState> sessionStates) {
     /** Returns the one writable state of an authenticated session. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.marketdata.SerialQueries;
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.fix.order.InstrumentChecks;
 import dev.mulberry.fix.store.Store;
@@ -56,6 +57,7 @@ class FixConnectionTest {
                                 commit,
                                 memory,
                                 new InstrumentChecks(),
+                                new SerialQueries(channel.eventLoop()),
                                 new HashMap<>(),
                                 new HashMap<>()),
                         channel));

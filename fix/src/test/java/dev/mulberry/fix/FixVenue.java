@@ -92,6 +92,10 @@ final class FixVenue implements AutoCloseable {
         return directory.resolve("trusted.p12");
     }
 
+    GatewayContext getContext(int gateway) {
+        return gateways[gateway].getContext();
+    }
+
     int getPort(int gateway) {
         return gateways[gateway].getListenAddress().getPort();
     }

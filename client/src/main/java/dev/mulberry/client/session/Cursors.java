@@ -62,6 +62,13 @@ final class Cursors {
         advanceSlot(getSlot(shard, origin, DELIVERED), position);
     }
 
+    void rewindDeliveredBefore(EventId eventId) {
+        int slot = getSlot(eventId.shard(), eventId.origin(), DELIVERED);
+        positions[slot] = Math.min(positions[slot], eventId.position() - 1);
+        incompleteEvents.removeIf(
+                incomplete -> incomplete.shard() == eventId.shard() && incomplete.origin() == eventId.origin());
+    }
+
     /** Records the first of an event's two reports, and returns false if it was delivered before. */
     boolean beginEvent(EventId eventId) {
         return incompleteEvents.add(eventId);

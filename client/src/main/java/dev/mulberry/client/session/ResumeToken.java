@@ -1,11 +1,13 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.protocol.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Everything a session has received, as one immutable value. Store {@link #toString} together with the reports that it
@@ -94,8 +96,24 @@ public final class ResumeToken {
      * reports were acted on after the token was stored, and pass the newest of each shard and origin.
      */
     public ResumeToken withUnconfirmedEvents(Collection<EventId> eventIds) {
+        return withEvents(eventIds, (cursors, id) -> cursors.addUnconfirmed(id.shard(), id.origin(), id.position()));
+    }
+
+    /** Returns a token whose session reads nothing older than {@code eventIds}, which were acted on after it was stored. */
+    public ResumeToken withSeenEvents(Collection<EventId> eventIds) {
+        return withEvents(eventIds, (cursors, id) -> cursors.advanceSeen(id.shard(), id.origin(), id.position()));
+    }
+
+    /** Returns a token that delivers the reports from {@code eventIds} on again. Use it to store a token ahead of its reports. */
+    public ResumeToken withUndeliveredEvents(Collection<EventId> eventIds) {
+        return withEvents(eventIds, Cursors::rewindDeliveredBefore);
+    }
+
+    private ResumeToken withEvents(Collection<EventId> eventIds, BiConsumer<Cursors, EventId> change) {
         Cursors cursors = createCursors();
-        eventIds.forEach(eventId -> cursors.addUnconfirmed(eventId.shard(), eventId.origin(), eventId.position()));
+        eventIds.stream()
+                .filter(eventId -> eventId.position() != LogPosition.START)
+                .forEach(eventId -> change.accept(cursors, eventId));
         return cursors.createToken(coveredShardMask);
     }
 

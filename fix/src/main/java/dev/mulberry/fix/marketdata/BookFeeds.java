@@ -44,6 +44,7 @@ public final class BookFeeds {
     private final StepQueue steps;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
+    private final Consumer<Book> sentBookHandler;
     private final Map<String, Set<Feed>> feedsByRequestId = new HashMap<>();
     private int feedCount;
 
@@ -52,12 +53,14 @@ public final class BookFeeds {
             InstrumentDirectory directory,
             StepQueue steps,
             MemoryBudget.Share memory,
-            Consumer<OutboundMessage> output) {
+            Consumer<OutboundMessage> output,
+            Consumer<Book> sentBookHandler) {
         this.venue = venue;
         this.directory = directory;
         this.steps = steps;
         this.memory = memory;
         this.output = output;
+        this.sentBookHandler = sentBookHandler;
     }
 
     public void onRequest(InboundMessage message) {
@@ -153,6 +156,7 @@ public final class BookFeeds {
             }
             memory.releaseBytes(estimateHeapBytes(sentBook));
             sentBook = book;
+            sentBookHandler.accept(book);
             if (!request.subscription()) {
                 stopFeed();
             }

@@ -43,12 +43,19 @@ public final class SecurityLists {
     private static final long INSTRUMENT_HEAP_BYTES = 192;
 
     private final Session venue;
+    private final SerialQueries listQueries;
     private final StepQueue steps;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
-    public SecurityLists(Session venue, StepQueue steps, MemoryBudget.Share memory, Consumer<OutboundMessage> output) {
+    public SecurityLists(
+            Session venue,
+            SerialQueries listQueries,
+            StepQueue steps,
+            MemoryBudget.Share memory,
+            Consumer<OutboundMessage> output) {
         this.venue = venue;
+        this.listQueries = listQueries;
         this.steps = steps;
         this.memory = memory;
         this.output = output;
@@ -57,9 +64,8 @@ public final class SecurityLists {
     /** Asks the venue only when the request's turn has come, so a session holds one list at a time. */
     public void onRequest(InboundMessage request) {
         CompletableFuture<Boolean> started = new CompletableFuture<>();
-        CompletableFuture<List<InstrumentDetails>> instruments = started.thenCompose(_ -> queryInstruments(request))
-                .thenApply(all ->
-                        all.stream().filter(details -> !details.delisted()).toList());
+        CompletableFuture<List<InstrumentDetails>> instruments =
+                started.thenCompose(_ -> queryInstruments(request)).thenApply(this::retainListedInstruments);
         steps.addTask(
                 () -> {
                     started.complete(true);
@@ -82,13 +88,20 @@ public final class SecurityLists {
                     SubscriptionRequestType.FIELD, "SubscriptionRequestType must be 0 (snapshot)", "", "0");
             return request.getText(SecurityListRequestType.FIELD).equals(ALL_SECURITIES)
                             || request.getSymbol().isEmpty()
-                    ? venue.listInstrumentDetails()
+                    ? listQueries.submitQuery(venue::listInstrumentDetails)
                     : venue.findInstrument(request.parseSymbol())
                             .thenCompose(venue::getInstrumentDetails)
                             .thenApply(List::of);
         } catch (RequestRefusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    private List<InstrumentDetails> retainListedInstruments(List<InstrumentDetails> instruments) {
+        List<InstrumentDetails> listed =
+                instruments.stream().filter(details -> !details.delisted()).toList();
+        memory.chargeBytes(INSTRUMENT_HEAP_BYTES * listed.size());
+        return listed;
     }
 
     private void rejectRequest(InboundMessage request, Throwable failure) {
@@ -135,7 +148,6 @@ public final class SecurityLists {
         Fragments(InboundMessage request, List<InstrumentDetails> instruments) {
             this.request = request;
             this.instruments = instruments;
-            memory.chargeBytes(INSTRUMENT_HEAP_BYTES * instruments.size());
         }
 
         @Override

@@ -147,7 +147,7 @@ final class Answers {
     static OutboundMessage rejectOrder(
             InboundMessage request, @Nullable FixOrder existing, char execType, RequestRefusal refusal) {
         OutboundMessage report = existing != null
-                ? describeOrder(existing, execType)
+                ? describeOrder(existing, execType).copyFields(request, ClOrdID.FIELD)
                 : beginReport(execType)
                         .set(OrderID.FIELD, NO_ORDER_ID)
                         .set(OrdStatus.FIELD, OrdStatus.REJECTED)

@@ -75,7 +75,7 @@ final class QuoteTranslator {
         // Dealers reuse QuoteIDs, so only PossResend makes one a repeat. No ClOrdID can contain the delimiter.
         String repeatKey = message.getType() + Framing.SOH + message.getText(QuoteID.FIELD);
         if (orders.findRequest(repeatKey).isPresent()) {
-            if (message.getHeader().isFlagSet(PossResend.FIELD) && !isCancel(message)) {
+            if (message.getHeader().isFlagSet(PossResend.FIELD)) {
                 return;
             }
             repeatKey = "";
@@ -92,7 +92,7 @@ final class QuoteTranslator {
             throw new RequestRefusal(Reason.NOT_PERMITTED, "only a dealer can quote");
         }
         if (message.getText(QuoteCancelType.FIELD).equals(CANCEL_ALL)) {
-            venue.sendMassCancel("", /* instrument= */ null, QuoteBatch.of(message, List.of()));
+            venue.sendMassCancel(repeatKey, /* instrument= */ null, QuoteBatch.of(message, List.of()));
             return;
         }
         List<Change> changes = listChanges(message);

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.ResumeToken;
@@ -9,12 +10,15 @@ import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /** One FIX session's position in the venue's report stream. */
 public final class ReportCursor {
     private static final String FIRST_LOGON_MILLIS = "first_logon_millis";
     private static final String RESUME_TOKEN = "resume_token";
     private static final String REPLAYED_SHARDS = "replayed_shards";
+    private static final String REPORTED_PREFIX = "reported_";
+    private static final String SEEN_PREFIX = "seen_";
 
     /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
     private static final long CLOCK_MARGIN_MILLIS = 121_000;
@@ -33,19 +37,23 @@ public final class ReportCursor {
      * must be told of the later reports, or it would not announce their loss.
      */
     public ResumePoint readResumePoint() {
+        List<EventId> seenEvents = listEvents(SEEN_PREFIX, position -> position);
         return properties
                 .readText(RESUME_TOKEN)
                 .map(ResumeToken::parse)
                 .map(token -> new ResumePoint(
-                        token.withUnstartedShardsReplayed().withUnconfirmedEvents(listLastReportedEvents()),
+                        token.withUnstartedShardsReplayed()
+                                .withUnconfirmedEvents(listEvents(REPORTED_PREFIX, rank -> rank / 2))
+                                .withUnconfirmedEvents(seenEvents)
+                                .withSeenEvents(seenEvents),
                         ~token.getStartedShardMask()))
                 .orElse(new ResumePoint(ResumeToken.PRESENT, 0));
     }
 
-    /** Gives a new session a token, so that no later logon starts at the present and skips a fill. */
-    void recordLogon(ResumePoint resumePoint) {
+    /** Gives a new session {@code startToken}, so that no later logon starts at the present and skips a fill. */
+    void recordLogon(ResumePoint resumePoint, ResumeToken startToken) {
         if (properties.readText(RESUME_TOKEN).isEmpty()) {
-            saveResumeToken(ResumeToken.PRESENT);
+            saveResumeToken(startToken);
             properties.writeNumber(FIRST_LOGON_MILLIS, System.currentTimeMillis());
         }
         properties.writeNumber(
@@ -53,8 +61,8 @@ public final class ReportCursor {
     }
 
     /**
-     * Returns whether {@code report} is old history. That arrives only if the first connection ended before a shard's start
-     * position was saved. This clock is unchecked, so the margin admits some earlier fills rather than dropping a later one.
+     * Returns whether {@code report} is old history. That arrives only if a release up to 0.5.0 has stored a token without a
+     * shard's start position. This clock is unchecked, so the margin admits some earlier fills rather than dropping a later one.
      */
     boolean precedesFirstLogon(Report report) {
         return Protocol.hasShard(
@@ -74,27 +82,54 @@ public final class ReportCursor {
         if (eventId.position() == LogPosition.START) {
             return true;
         }
-        String name = getReportedName(eventId.shard(), eventId.origin());
+        String name = formatName(REPORTED_PREFIX, eventId.shard(), eventId.origin());
         // A drop copy receives two reports of a fill, the maker's last.
         long rank = 2 * eventId.position() + (report.maker() ? 1 : 0);
         if (rank <= properties.readNumber(name, 0)) {
             return false;
         }
         properties.writeNumber(name, rank);
+        advanceSeen(eventId.shard(), eventId.origin(), eventId.position());
         return true;
     }
 
-    private List<EventId> listLastReportedEvents() {
+    /** Records that the client is sent {@code book}, so that no later connection sends it an older one. */
+    public void recordBook(Book book) {
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            advanceSeen(book.instrument().shard(), origin, book.cursor().getPosition(origin));
+        }
+    }
+
+    /** No site will ever hold the void events, so a session must not wait for them. */
+    void recordHistoryLoss(EventId lastSurvivor) {
+        String name = formatName(SEEN_PREFIX, lastSurvivor.shard(), lastSurvivor.origin());
+        long position = properties.readNumber(name, LogPosition.START);
+        if (LogPosition.getIncarnation(position) == LogPosition.getIncarnation(lastSurvivor.position())) {
+            properties.writeNumber(name, Math.min(position, lastSurvivor.position()));
+        }
+    }
+
+    private void advanceSeen(int shard, int origin, long position) {
+        String name = formatName(SEEN_PREFIX, shard, origin);
+        if (position > properties.readNumber(name, LogPosition.START)) {
+            properties.writeNumber(name, position);
+        }
+    }
+
+    private List<EventId> listEvents(String prefix, LongUnaryOperator positionDecoder) {
         List<EventId> eventIds = new ArrayList<>();
         for (int shard = 0; shard < Protocol.MAX_SHARD_COUNT; shard++) {
             for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-                eventIds.add(new EventId(shard, origin, properties.readNumber(getReportedName(shard, origin), 0) / 2));
+                eventIds.add(new EventId(
+                        shard,
+                        origin,
+                        positionDecoder.applyAsLong(properties.readNumber(formatName(prefix, shard, origin), 0))));
             }
         }
         return eventIds;
     }
 
-    private static String getReportedName(int shard, int origin) {
-        return "reported_" + shard + "_" + origin;
+    private static String formatName(String prefix, int shard, int origin) {
+        return prefix + shard + "_" + origin;
     }
 }

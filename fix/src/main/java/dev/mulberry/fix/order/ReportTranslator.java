@@ -236,10 +236,12 @@ final class ReportTranslator {
         return orders.getUnconfirmedFills()
                 .removeFillsThrough(
                         new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), this::bustFill)
-                .andThen(venue.cancelLostOrders(event -> event.shard() == lastSurvivor.shard()
-                        && event.origin() == lastSurvivor.origin()
-                        && event.position() > lastValidPosition
-                        && event.position() < incarnationEnd));
+                .andThen(venue.cancelLostOrders(
+                        lastSurvivor.shard(),
+                        event -> event.shard() == lastSurvivor.shard()
+                                && event.origin() == lastSurvivor.origin()
+                                && event.position() > lastValidPosition
+                                && event.position() < incarnationEnd));
     }
 
     private void bustFill(Fill fill) {

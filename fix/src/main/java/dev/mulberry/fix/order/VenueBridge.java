@@ -15,9 +15,11 @@ import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ public final class VenueBridge implements SessionListener {
     public static final String UNAVAILABLE_TEXT =
             Reason.UNAVAILABLE + ": the venue does not answer; log on again to continue";
 
+    private static final int STREAM_START_TIMEOUT_SECONDS = 8;
+
     /** What exists only once the client is authenticated. */
     private record Translators(ReportCursor cursor, OrderEntry orders) {}
 
@@ -38,7 +42,13 @@ public final class VenueBridge implements SessionListener {
     private final StepQueue steps;
     private final boolean cancelsOnDisconnect;
     private final Consumer<String> logoutAction;
+    private final CompletableFuture<Session> connectedSession;
+    private final CompletableFuture<ResumeToken> startToken;
     private final CompletableFuture<Session> venueSession;
+
+    /** The reports that precede {@link #startToken}, or null once that is taken. Owned by the client library's thread. */
+    private @Nullable List<EventId> earlyEventIds = new ArrayList<>();
+
     private @Nullable Translators translators;
 
     public VenueBridge(
@@ -55,10 +65,17 @@ public final class VenueBridge implements SessionListener {
         this.steps = steps;
         this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.logoutAction = logoutAction;
-        this.venueSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
+        this.connectedSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
+        this.startToken = connectedSession.thenCompose(session -> session.getStreamStart()
+                .thenApplyAsync(_ -> takeStartToken(session), session.getExecutor())
+                .orTimeout(STREAM_START_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        this.venueSession = startToken.thenCompose(_ -> connectedSession);
     }
 
-    /** Returns the logon at the venue, which is what authenticates the FIX client. */
+    /**
+     * Returns the logon at the venue, which is what authenticates the FIX client. A new session's includes the start of every
+     * report stream, because the session would never receive a fill from before that.
+     */
     public CompletableFuture<Session> getVenueSession() {
         return venueSession;
     }
@@ -66,7 +83,7 @@ public final class VenueBridge implements SessionListener {
     /** Call once both logons have succeeded. The returned task must end before any message or report is translated. */
     public PagedTask start(ReportCursor cursor, OrderEntry orders) {
         translators = new Translators(cursor, orders);
-        cursor.recordLogon(resumePoint);
+        cursor.recordLogon(resumePoint, startToken.join());
         return orders.resumeRequests(steps);
     }
 
@@ -80,11 +97,14 @@ public final class VenueBridge implements SessionListener {
     }
 
     public void close() {
-        var _ = venueSession.thenAccept(Session::close);
+        var _ = connectedSession.thenAccept(Session::close);
     }
 
     @Override
     public void onReport(Report report) {
+        if (earlyEventIds != null) {
+            earlyEventIds.add(report.eventId());
+        }
         if (report.isFill()) {
             steps.addStep(
                     () -> venueSession.thenCompose(session -> session.findInstrument(report.instrumentId())),
@@ -131,7 +151,10 @@ public final class VenueBridge implements SessionListener {
 
     @Override
     public void onHistoryLost(EventId lastSurvivor) {
-        steps.addTask(0, PagedTask.createLazily(() -> getReports().onHistoryLost(lastSurvivor)));
+        steps.addTask(0, PagedTask.createLazily(() -> {
+            getCursor().recordHistoryLoss(lastSurvivor);
+            return getReports().onHistoryLost(lastSurvivor);
+        }));
     }
 
     /** Cancel-on-disconnect may run before the session has reconnected, and a replacement placed after it would escape it. */
@@ -146,6 +169,14 @@ public final class VenueBridge implements SessionListener {
     public void onClosed(@Nullable MulberryException cause) {
         steps.addStep(() ->
                 logoutAction.accept(cause == null ? Reason.SHUTTING_DOWN.name() : String.valueOf(cause.getMessage())));
+    }
+
+    /** The token is stored with the Logon, so it must not cover the reports that wait behind that. */
+    private ResumeToken takeStartToken(Session session) {
+        ResumeToken token =
+                session.getResumeToken().join().withUndeliveredEvents(Objects.requireNonNull(earlyEventIds));
+        earlyEventIds = null;
+        return token;
     }
 
     private void translateFill(Report fill) {

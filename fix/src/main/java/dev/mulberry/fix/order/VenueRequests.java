@@ -254,10 +254,15 @@ final class VenueRequests {
         return settledAmendIds.contains(requestId);
     }
 
-    /** Returns a task that cancels the orders whose terms were lost with their site, and settles the pending amends that were. */
-    PagedTask cancelLostOrders(Predicate<EventId> isLost) {
+    /**
+     * Returns a task that cancels the orders whose terms were lost with their site, and settles the pending amends that were. It
+     * repeats the pending cancels of {@code shard}, because the client library repeats only those that this session sent.
+     */
+    PagedTask cancelLostOrders(int shard, Predicate<EventId> isLost) {
         return orders.scanOpenOrders(order -> {
-                    if (order.termsEventId() != null && isLost.test(order.termsEventId())) {
+                    boolean cancelMayBeLost = order.state() == FixOrder.State.PENDING_CANCEL
+                            && order.terms().instrument().shard() == shard;
+                    if (cancelMayBeLost || (order.termsEventId() != null && isLost.test(order.termsEventId()))) {
                         cancelOrder(order);
                     }
                 })

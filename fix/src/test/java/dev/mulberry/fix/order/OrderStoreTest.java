@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.session.MessageStore;
 import dev.mulberry.fix.session.SessionId;
@@ -70,11 +71,11 @@ class OrderStoreTest {
         try (Store store = new Store(directory)) {
             ReportCursor session = new ReportCursor(new SessionProperties(store, SESSION));
 
-            session.recordLogon(session.readResumePoint());
+            session.recordLogon(session.readResumePoint(), ResumeToken.PRESENT);
             assertThat(session.precedesFirstLogon(createReport(Duration.ofHours(1))))
                     .isFalse();
 
-            session.recordLogon(session.readResumePoint());
+            session.recordLogon(session.readResumePoint(), ResumeToken.PRESENT);
             assertThat(session.precedesFirstLogon(createReport(Duration.ofHours(1))))
                     .isTrue();
             assertThat(session.precedesFirstLogon(createReport(Duration.ofSeconds(119))))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
@@ -172,6 +174,34 @@ class QuoteOutcomeTest {
         session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
         session.expectNoRequest();
         session.expectMessages("35=b|117=large|297=5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"298=4", "298=1|295=1|55=BOND"})
+    void aResentQuoteCancelSparesLaterQuotes(String fields) {
+        session.receiveQuote("Z", "117=cancel|" + fields);
+        if (fields.equals("298=4")) {
+            session.acceptMassCancel(session.takeRequest(MassCancel.class));
+        }
+        session.expectMessages("117=cancel");
+        sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote("Z", "97=Y|117=cancel|" + fields);
+
+        session.expectNoRequest();
+    }
+
+    /** The gateway would otherwise take the side for ended, and no later quote would replace it. */
+    @Test
+    void anUnsolicitedCancelThatIsLostWithItsSiteIsRepeated() {
+        Post bid = sendAcceptedQuote("55=BOND");
+        EventId lastSurvivor = session.getLastEventId();
+        session.deliverReport(new Cancel(0, bid.instrument(), bid.requestId()), ReportType.CANCEL_PENDING);
+
+        session.loseHistoryAfter(lastSurvivor);
+
+        session.deliverReport(takeCancel(bid), ReportType.CANCELLED);
+        session.expectMessages("150=6", "150=4");
     }
 
     private Post sendAcceptedQuote(String fields) {

@@ -101,6 +101,15 @@ class TraderReplaceTest {
         session.expectMessages("150=5|11=replace", "150=4|11=cancel|41=replace");
     }
 
+    @Test
+    void theRejectionOfADuplicateNamesItsOwnClOrdIdAfterAReplace() {
+        session.deliverReport(placeReplacement(), ReportType.RESTING);
+
+        session.receiveRequest("D", "11=order|55=BOND|54=1|40=2|44=99|38=100");
+
+        session.expectMessages("150=5|11=replace", "150=8|103=6|11=order");
+    }
+
     private Order placeReplacement() {
         session.deliverReport(cancel, ReportType.CANCELLED);
         return session.takeRequest(Order.class);
