@@ -6,15 +6,18 @@ completed with the other's fill, and cancels completed as `AMENDED` while their 
 **Cause.** `nextRequestId` was the clock in microseconds, with nothing specific to the process. The library matched a report by id and
 instrument alone, and then dropped the `REQUEST_ID_REUSED` that followed.
 
-**Fix.** A process uses one of 64 residues per account, and leaves it when a report shows an id in it that the process did not generate.
+**Fix.** A process uses one of 64 residues per account. The nodes divide those among themselves, and assign them in rotation at logon.
+The process leaves its residue when a report shows an id in it that the process did not generate.
 `ReportMatcher` also compares a report's type, target, side, price, quantity and site with the request, so a remaining collision ends as a rejection.
 
 **Alternatives and mistakes.** Twelve random bits below the microseconds would still collide every two hours at the tester's rates, take ids beyond 2^53,
-and break programs that read an id as a time, the FIX gateway among them. A residue assigned at logon needs about 19 bits to be unique without coordination.
+and break programs that read an id as a time, the FIX gateway among them. A residue that is always unique without coordination needs about 19 bits.
+A random first residue was the first version; it left one in 64 pairs of new processes exposed.
 The clock offset that followed a faster process is gone: two processes would raise each other's offset with every burst.
 
-**Test.** `RequestIdsTest` and `RequestHandleTest`. The simulator demands that the matcher accepts every true answer.
+**Test.** `RequestIdsTest`, `RequestIdSlotScenarioTest` and `RequestHandleTest`. The simulator demands that the matcher accepts every true answer.
 
 **Cost.** A lock and a binary search per report. Ids rise per account, no longer per process, and lead the clock by up to 100 ms in a burst.
 A process above 15,625 ids/s of one account also uses the residues that it has not seen in use.
-Two processes can still collide before either has received a report of the other. If their requests also agree in all that a report shows, both get the one outcome.
+Two processes get one residue if a node's rotation (seven logons, with nine nodes) lies between them. They can then collide until either has received a report
+of the other. If their requests also agree in all that a report shows, both get the one outcome.

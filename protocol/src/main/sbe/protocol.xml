@@ -140,6 +140,8 @@
     <field name="nodeId" id="4" type="uint16" description="site * 256 + node number"/>
     <field name="siteCount" id="5" type="uint8"/>
     <field name="shardCount" id="6" type="uint8"/>
+    <field name="requestIdSlot" id="8" type="uint8" sinceVersion="4"
+           description="A residue modulo 64 for ids from the clock, which the account's other recent logons did not get"/>
     <data name="otherSites" id="7" type="varText" sinceVersion="3"
           description="Where else a cancel can go: host:port of some nodes, with commas between nodes and a semicolon between sites"/>
   </sbe:message>

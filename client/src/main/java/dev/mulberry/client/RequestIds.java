@@ -1,5 +1,7 @@
 package dev.mulberry.client;
 
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.protocol.Protocol;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,13 +17,14 @@ import java.util.random.RandomGenerator;
  * Generates the request ids of one account in this process, from the wall clock in microseconds. Thread-safe.
  *
  * <p>Other processes of the account read the same clock. Each therefore uses the ids of one <em>slot</em>, which is a residue modulo
- * {@link #SLOT_COUNT}, and moves to a free one when a report shows an id in its slot that it did not generate.
+ * {@link #SLOT_COUNT}. It starts with the slot of its first logon, and moves to a free one when a report shows an id in its slot
+ * that it did not generate.
  *
  * <p>An amend just below the id of an applied one is stale, and another process may have a faster clock. So ids also stay above
  * those in the account's reports.
  */
 final class RequestIds {
-    private static final int SLOT_COUNT = 64;
+    private static final int SLOT_COUNT = Protocol.REQUEST_ID_SLOT_COUNT;
 
     /** An id further ahead is not from a clock. Following it would leave the ids of a restarted process behind. */
     private static final long MAX_LEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -56,18 +59,20 @@ final class RequestIds {
     /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
     private final long minClockId;
 
-    RequestIds(LongSupplier microsClock, RandomGenerator random) {
+    RequestIds(LongSupplier microsClock, RandomGenerator random, int firstSlot) {
         this.microsClock = microsClock;
         this.random = random;
-        slot = random.nextInt(SLOT_COUNT);
+        slot = firstSlot < SLOT_COUNT ? firstSlot : random.nextInt(SLOT_COUNT);
         minClockId = microsClock.getAsLong() - SLOT_TIMEOUT_MICROS;
     }
 
-    static RequestIds getForAccount(int accountId) {
+    static RequestIds getForAccount(LogonDetails logon) {
         return INSTANCES_BY_ACCOUNT_ID.computeIfAbsent(
-                accountId,
+                logon.accountId(),
                 unused -> new RequestIds(
-                        RequestIds::readClockMicros, new SplittableRandom(new SecureRandom().nextLong())));
+                        RequestIds::readClockMicros,
+                        new SplittableRandom(new SecureRandom().nextLong()),
+                        logon.requestIdSlot()));
     }
 
     /** Returns an id that is at least as high as all generated so far, and below all later ones. */

@@ -162,7 +162,7 @@ final class RequestTracker implements SessionListener {
 
     @Override
     public void onConnected(LogonDetails newLogon) {
-        requestIds = RequestIds.getForAccount(newLogon.accountId());
+        requestIds = RequestIds.getForAccount(newLogon);
         logon = newLogon;
         CompletableFuture<LogonDetails> completed = nextLogon;
         nextLogon = new CompletableFuture<>();

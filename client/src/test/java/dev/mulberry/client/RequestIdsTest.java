@@ -21,7 +21,8 @@ class RequestIdsTest {
     @CsvSource({"2,0", "30,0", "8,300000", "4,7000000"})
     void processesThatReceiveEachOthersReportsGenerateDistinctIds(int processCount, long clockOffsetMicros) {
         List<RequestIds> processes = IntStream.range(0, processCount)
-                .mapToObj(index -> new RequestIds(() -> nowMicros + index * clockOffsetMicros, random))
+                .mapToObj(index ->
+                        new RequestIds(() -> nowMicros + index * clockOffsetMicros, random, /* firstSlot= */ 0))
                 .toList();
         generateIds(processes, 2_000);
 
@@ -32,7 +33,7 @@ class RequestIdsTest {
 
     @Test
     void idsStayNearTheClockAtHalfAMillionPerSecond() {
-        RequestIds busyProcess = new RequestIds(() -> nowMicros, random);
+        RequestIds busyProcess = new RequestIds(() -> nowMicros, random, /* firstSlot= */ 0);
         long foreignId = nowMicros - 1;
         busyProcess.recordReportedId(foreignId);
 

@@ -38,6 +38,9 @@ public final class Protocol {
     /** The largest {@code priceProtectionBps}. Such an order never waits for a better price. */
     public static final int NO_PRICE_PROTECTION_BPS = 10_000;
 
+    /** The modulus of {@code LogonAccepted.requestIdSlot}. */
+    public static final int REQUEST_ID_SLOT_COUNT = 64;
+
     private Protocol() {}
 
     /** Returns whether {@code shardMask}, which has one bit for each shard id, includes {@code shard}. */

@@ -259,7 +259,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                         accepted.role(),
                         accepted.nodeId(),
                         accepted.siteCount(),
-                        accepted.shardCount());
+                        accepted.shardCount(),
+                        accepted.requestIdSlot());
                 logonNanos = lastReceivedNanos;
                 clearAnswerDeadline();
                 endSilence();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request is reported as rejected only if none of its copies can have run. */
 class ResendTest extends SessionFixture {
@@ -77,6 +78,18 @@ class ResendTest extends SessionFixture {
         sendAndRefuseOrder(2);
 
         assertEvents("closed", "OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1", "RATE_LIMIT 2");
+    }
+
+    @ExpectedToFail("nothing tells a session without a token that a counter id was sent before")
+    @Test
+    void aRefusedResendOfACounterIdFromASessionWithoutATokenIsUnknown() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        core.close();
+        startSession(OPTIONS);
+        sendAndRefuseOrder(1);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 1");
     }
 
     @ParameterizedTest

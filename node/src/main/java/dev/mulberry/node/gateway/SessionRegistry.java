@@ -194,6 +194,7 @@ final class SessionRegistry {
                 .nodeId(context.getNode().getNodeId())
                 .siteCount((short) topology.getSiteCount())
                 .shardCount((short) topology.getShardCount())
+                .requestIdSlot((short) context.getNode().assignRequestIdSlot(account.id()))
                 .otherSites(context.getNode().getOtherSiteAddresses()));
     }
 

@@ -21,6 +21,7 @@ public final class NodeContext {
     private final EngineMemoryBudget engineMemory;
     private final Counters counters = new Counters();
     private final Map<Integer, RateLimiter> rateLimitersByAccountId = new ConcurrentHashMap<>();
+    private final RequestIdSlots requestIdSlots = new RequestIdSlots();
     private final AtomicLong rollbackCheckedShardMask = new AtomicLong();
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
@@ -130,6 +131,10 @@ public final class NodeContext {
 
     public RateLimiter getRateLimiter(int accountId) {
         return rateLimitersByAccountId.computeIfAbsent(accountId, _ -> new RateLimiter());
+    }
+
+    public int assignRequestIdSlot(int accountId) {
+        return requestIdSlots.assignSlot(accountId, getNodeId(), topology.getNodeIds());
     }
 
     public Topology getTopology() {
