@@ -1,6 +1,5 @@
 package dev.mulberry.raft;
 
-import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Guesses from a replica's messages and connection resets whether a peer is down. No guess affects safety. */
@@ -18,7 +17,7 @@ final class PeerLiveness {
 
     private final ReplicaState state;
     private final Long2LongHashMap heardNanosByNodeId = new Long2LongHashMap(NEVER);
-    private final IntHashSet crashedNodeIds = new IntHashSet();
+    private final Long2LongHashMap crashNanosByNodeId = new Long2LongHashMap(NEVER);
 
     /** Resets that this replica saw while it did not lead, and so did not expect to hear the peer. */
     private final Long2LongHashMap resetNanosByNodeId = new Long2LongHashMap(NEVER);
@@ -29,7 +28,10 @@ final class PeerLiveness {
 
     void onMessage(int senderId) {
         heardNanosByNodeId.put(senderId, state.nowNanos);
-        crashedNodeIds.remove(senderId);
+        // The last messages of a process can arrive just after the reset of its connection.
+        if (crashNanosByNodeId.get(senderId) < state.nowNanos - state.settings.heartbeatIntervalNanos()) {
+            crashNanosByNodeId.remove(senderId);
+        }
     }
 
     /** A process that exits resets its connections at once. One that closes after a silence has merely timed out. */
@@ -42,7 +44,7 @@ final class PeerLiveness {
     }
 
     void markCrashed(int nodeId) {
-        crashedNodeIds.add(nodeId);
+        crashNanosByNodeId.put(nodeId, state.nowNanos);
     }
 
     /** Returns the time of the last message from {@code nodeId}, or {@code Long.MIN_VALUE}. */
@@ -56,7 +58,7 @@ final class PeerLiveness {
 
     /** @param expectedSinceNanos the time since which this replica has been sending heartbeats to {@code nodeId} */
     boolean isDown(int nodeId, long expectedSinceNanos) {
-        if (crashedNodeIds.contains(nodeId) || wasResetShortlyBefore(nodeId, expectedSinceNanos)) {
+        if (crashNanosByNodeId.containsKey(nodeId) || wasResetShortlyBefore(nodeId, expectedSinceNanos)) {
             return isSilent(nodeId);
         }
         long silenceNanos = state.nowNanos - Math.max(expectedSinceNanos, getHeardNanos(nodeId));

@@ -1,5 +1,6 @@
 package dev.mulberry.raft;
 
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -22,6 +23,9 @@ public interface RaftHost {
      * @return the position at which {@link RaftGroup#onDurable} covers the record
      */
     long persist(DirectBuffer record, int offset, int length);
+
+    /** Returns every node that could hold a replica of the group. */
+    List<Integer> getNodeIds();
 
     /** Shows a committed command shortly before {@link #apply}, in the same order. Returns whether to show the next one now too. */
     default boolean announceCommand(DirectBuffer command, int offset, int length) {

@@ -25,6 +25,9 @@ import java.util.Set;
  *
  * <p>Failing both, the answer of this replica's witness suffices in a group of three. See {@link WitnessRegistration}.
  *
+ * <p>An old disk may name only voters that have since been replaced. So without a recovered majority, the survey also asks the
+ * nodes that it takes for non-voters, and the second case waits a limited time for their answers.
+ *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
  *
  * <p>A round never times out: an answer is valid however late it is, and a site that restarts as a whole is at its slowest.
@@ -36,12 +39,16 @@ final class RecoverySurvey {
     /** An attested replica waits this many election timeouts, so that it hears every voter that is merely slow. */
     private static final int ATTESTATION_TIMEOUT_COUNT = 4;
 
+    /** The time, in election timeouts, for which a non-voter that is down delays a group whose voters have all restarted. */
+    private static final int NON_VOTER_TIMEOUT_COUNT = 4;
+
     private final ReplicaState state;
 
     /** The answers of all voters are preferred until then, because they give the lowest floor. */
     private final long witnessDeadlineNanos;
 
     private final Set<Integer> askedNodeIds = new HashSet<>();
+    private final Set<Integer> heardNodeIds = new HashSet<>();
     private Map<Integer, RecoveryAnswer> answers = new HashMap<>();
     private Map<Integer, RecoveryAnswer> previousAnswers = Map.of();
     private SnapshotMetadata newestPrefix;
@@ -49,6 +56,8 @@ final class RecoverySurvey {
     private long resendDeadlineNanos;
     private int resendCount;
     private long attestationDeadlineNanos = RaftGroup.NO_DEADLINE;
+    private long nonVoterDeadlineNanos = RaftGroup.NO_DEADLINE;
+    private boolean asksNonVoters = true;
     private boolean majorityLost;
     private boolean complete;
 
@@ -108,6 +117,7 @@ final class RecoverySurvey {
             return;
         }
         answers.put(senderId, answer);
+        heardNodeIds.add(senderId);
         if (!newestPrefix.getPosition().isAtLeast(answer.durablePrefix().getPosition())) {
             newestPrefix = answer.durablePrefix();
             getOtherVoters().forEach(this::onContact);
@@ -125,9 +135,13 @@ final class RecoverySurvey {
             if (refreshDue) {
                 askedNodeIds.retainAll(getOtherVoters());
                 restartIfRemovalIsLost();
+                askNonVoters();
+                if (state.nowNanos >= nonVoterDeadlineNanos) {
+                    evaluateRound();
+                }
             }
         }
-        return resendDeadlineNanos;
+        return complete ? state.nowNanos : resendDeadlineNanos;
     }
 
     /**
@@ -140,6 +154,8 @@ final class RecoverySurvey {
                 && getAwaitedNodeIds().isEmpty()
                 && !getHighestPosition(ownPrefix.getPosition()).isAtLeast(newestPrefix.getPosition())) {
             newestPrefix = ownPrefix;
+            // A learner may hold the same removal.
+            asksNonVoters = false;
             answers.clear();
             startRound();
         }
@@ -177,12 +193,31 @@ final class RecoverySurvey {
             if (majorityLost) {
                 return;
             }
-            if (getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
-                completeSurvey();
-            } else {
+            if (!getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
                 startRound();
+            } else if (heardNodeIds.containsAll(getNonVoters()) || state.nowNanos >= nonVoterDeadlineNanos) {
+                completeSurvey();
+            } else if (nonVoterDeadlineNanos == RaftGroup.NO_DEADLINE) {
+                askNonVoters();
             }
         }
+    }
+
+    private void askNonVoters() {
+        nonVoterDeadlineNanos = Math.min(
+                nonVoterDeadlineNanos,
+                state.nowNanos + NON_VOTER_TIMEOUT_COUNT * state.settings.electionTimeoutNanos());
+        for (int nodeId : getNonVoters()) {
+            state.outbox.sendRecoveryRequest(nodeId, nonce, /* attested= */ false, /* lossAccepted= */ false);
+        }
+    }
+
+    private List<Integer> getNonVoters() {
+        return state.host.getNodeIds().stream()
+                .filter(nodeId -> asksNonVoters
+                        && nodeId != state.nodeId
+                        && !newestPrefix.configuration().isVoter(nodeId))
+                .toList();
     }
 
     private boolean hasSameIncarnation(int nodeId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -72,6 +73,11 @@ class AllocationTest {
         @Override
         public void send(int receiverId, DirectBuffer message, int offset, int length) {
             hosts[receiverId].inbox.write(nodeId + 1, message, offset, length);
+        }
+
+        @Override
+        public List<Integer> getNodeIds() {
+            return List.of();
         }
 
         @Override

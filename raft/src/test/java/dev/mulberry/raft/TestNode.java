@@ -130,6 +130,11 @@ final class TestNode implements RaftHost {
     }
 
     @Override
+    public List<Integer> getNodeIds() {
+        return cluster.nodes.stream().map(node -> node.nodeId).toList();
+    }
+
+    @Override
     public boolean hasCapacityForEntries() {
         return !logFull;
     }

@@ -32,7 +32,7 @@ final class MembershipDiagnosis {
                             "shard " + led.group() + " of its site has two independent groups, "
                                     + formatNames(other.members().voters())
                                     + " and " + formatNames(led.voters())
-                                    + ". Stop all nodes that were bootstrapped after the site was created, and start them on empty data directories.");
+                                    + ". Stop all nodes that were removed from the site or bootstrapped after its creation, and start them on empty data directories.");
                 }
             }
         });

@@ -402,6 +402,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         }
 
         @Override
+        public List<Integer> getNodeIds() {
+            return node.getTopology().getNodeIds(node.getSite());
+        }
+
+        @Override
         public boolean hasCapacityForEntries() {
             return host.getAppender().getFreeBytes() > 0 && !getHistory().isBacklogged();
         }

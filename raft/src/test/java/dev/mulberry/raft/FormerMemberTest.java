@@ -1,0 +1,43 @@
+package dev.mulberry.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 4 to 6 have replaced nodes 1 to 3, whose old disks name only each other. */
+class FormerMemberTest {
+    private final TestCluster cluster = TestCluster.startGroup(3, 6);
+    private final TestDisk backupOfNode1 = cluster.getNode(1).disk.copyDurable();
+    private final TestDisk backupOfNode2 = cluster.getNode(2).disk.copyDurable();
+
+    @BeforeEach
+    void replaceAllVoters() {
+        cluster.replaceVoter(2, 4);
+        cluster.replaceVoter(3, 5);
+        cluster.transferLeadership(4);
+        cluster.replaceVoter(1, 6);
+        cluster.runForMillis(500);
+        cluster.nodes.subList(0, 3).forEach(TestNode::kill);
+    }
+
+    @Test
+    void formerMemberLearnsOfItsRemovalFromNodesThatItsDiskDoesNotName() {
+        cluster.getNode(1).restartOn(backupOfNode1);
+        cluster.runForMillis(3000);
+
+        assertThat(cluster.getNode(1).group.isMember()).isFalse();
+    }
+
+    @Test
+    void formerMembersFormNoSecondGroup() {
+        cluster.getNode(3).restartOn(new TestDisk());
+        cluster.getNode(2).restartOn(backupOfNode2);
+        cluster.getNode(1).restartOn(backupOfNode1);
+        cluster.runForMillis(5000);
+
+        assertThat(cluster.nodes.subList(0, 3))
+                .noneMatch(node -> node.group.isMember() || node.group.isRecoveringVoter());
+        cluster.commitEverywhere();
+    }
+}
