@@ -121,7 +121,7 @@ final class PlacementCommands {
             super(
                     "node.remove",
                     placement -> placement.replicaCount() == 0 && placement.canStop(),
-                    "empty and safe to delete");
+                    "empty and safe to delete, except for its archive/");
         }
     }
 

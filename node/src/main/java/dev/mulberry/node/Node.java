@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The logic of one node: its loops and its write-ahead log, which a {@link NodeRuntime} drives. Construction reads the
@@ -128,6 +129,11 @@ public final class Node {
     /** See {@link ReplicaStorage#getMaxVoterCount}. */
     public int getMaxVoterCount() {
         return storage.getMaxVoterCount();
+    }
+
+    /** Adds to the problems that {@code status} lists for this node. Call it before the loops run. */
+    public void addProblemSource(Supplier<List<String>> source) {
+        controlLoop.addProblemSource(source);
     }
 
     public NodeContext getContext() {

@@ -10,6 +10,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.network.PeerDirectory;
 import dev.mulberry.server.tls.RevokedKeys;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -95,10 +96,11 @@ final class ClusterFileWatcher implements PeerDirectory {
         }
     }
 
-    /** Reads the file if it was modified, and returns whether the set of nodes changed. Ignores an invalid file. */
+    /** Reads the file if it was modified or became readable, and returns whether the set of nodes changed. Ignores an invalid file. */
     boolean reloadFile() {
         long previousTimeMillis = modificationTimeMillis;
-        modificationTimeMillis = cluster.file().toFile().lastModified();
+        modificationTimeMillis =
+                Files.isReadable(cluster.file()) ? cluster.file().toFile().lastModified() : 0;
         if (modificationTimeMillis == previousTimeMillis) {
             return false;
         }

@@ -28,6 +28,7 @@ import dev.mulberry.server.os.InterruptCpu;
 import dev.mulberry.server.os.MemoryHolder;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.os.SystemTimeSource;
+import dev.mulberry.server.tls.CertificateExpiry;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.server.tls.ValidityPeriodException;
 import dev.mulberry.server.warmup.WarmUp;
@@ -39,6 +40,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -142,7 +144,7 @@ public final class ServerProcess {
                 loadLogger.logChanges(timeSource.getMonotonicNanos());
                 server.requireUniqueProcess();
                 requireValidKey(server.getTls());
-                checkNode(server.getNode(), warmUp.isAlive());
+                checkNode(server, warmUp.isAlive());
                 engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);
             }
@@ -173,6 +175,8 @@ public final class ServerProcess {
                 new InetSocketAddress(bindHost, configuration.addresses().clientPort()));
         // In a new cluster every node is cold, and deferring to the first warm one would only move leaders twice.
         server.getNode().getContext().setWarmingUp(!bootstrapped);
+        CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
+        server.getNode().addProblemSource(() -> expiry.listProblems(Instant.now()));
         server.startThreads();
         return server;
     }
@@ -237,13 +241,22 @@ public final class ServerProcess {
         }
     }
 
-    private void checkNode(Node node, boolean warmingUp) {
+    private static Readiness evaluateReadiness(NodeServer server) {
+        CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
+        Instant now = Instant.now();
+        return expiry.hasPassed(now)
+                ? Readiness.notReady(expiry.listProblems(now).getFirst())
+                : Readiness.evaluateNode(server.getNode());
+    }
+
+    private void checkNode(NodeServer server, boolean warmingUp) {
+        Node node = server.getNode();
         if (watcher.reloadFile()) {
             node.getContext().setTopology(watcher.getTopology());
         }
         watcher.reloadRevokedKeys();
         watcher.reloadOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
-        Readiness current = warmingUp ? Readiness.notReady("warming up") : Readiness.evaluateNode(node);
+        Readiness current = warmingUp ? Readiness.notReady("warming up") : evaluateReadiness(server);
         if (current.ready() != readiness.ready()) {
             LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());
         }

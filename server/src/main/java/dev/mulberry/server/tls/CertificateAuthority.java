@@ -113,9 +113,10 @@ public final class CertificateAuthority {
                         .equals(getHostNames(node));
     }
 
-    /** Returns whether {@code certificate} is near its expiry, or lacks an extension that strict clients require. */
+    /** Returns whether {@code certificate} is near its expiry or not yet valid, or lacks an extension that strict clients require. */
     static boolean needsRenewal(X509Certificate certificate) {
         return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEWAL_PERIOD))
+                || certificate.getNotBefore().toInstant().isAfter(Instant.now())
                 || certificate.getExtensionValue(Extension.authorityKeyIdentifier.getId()) == null;
     }
 

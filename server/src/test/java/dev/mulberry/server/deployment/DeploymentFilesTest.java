@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,31 @@ class DeploymentFilesTest {
                 .isAfter(Instant.now().plus(Duration.ofDays(1000)));
         assertThat(output.resolve("a1.key")).hasContent(node.getPrivateKeyPEM());
         assertThat(cluster.getRevokedKeysFile()).doesNotExist();
+    }
+
+    @Test
+    void renewsACertificateThatWasIssuedWithAFastClock() throws Exception {
+        X509Bundle authority = installAuthority();
+        Instant start = Instant.now().plus(Duration.ofDays(10));
+        X509Bundle node = new CertificateBuilder()
+                .subject("CN=a1")
+                .addSanIpAddress("127.0.0.1")
+                .notBefore(start)
+                .notAfter(start.plus(Duration.ofDays(1000)))
+                .addExtensionOctetString(
+                        Extension.authorityKeyIdentifier.getId(),
+                        false,
+                        new AuthorityKeyIdentifier(new byte[20]).getEncoded())
+                .buildIssuedBy(authority);
+        Files.writeString(output.resolve("a1.pem"), node.getCertificatePEM());
+        Files.writeString(output.resolve("a1.key"), node.getPrivateKeyPEM());
+
+        DeploymentFiles.writeFiles(clusterFile, output);
+
+        assertThat(CertificateAuthority.readCertificate(output.resolve("a1.pem"))
+                        .getNotBefore()
+                        .toInstant())
+                .isBefore(Instant.now());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -69,6 +70,22 @@ class SiteRollbackScenarioTest extends Scenario {
         runCommand("a", "site.retire", "c");
 
         assertThat(status).contains("lack events");
+    }
+
+    /** The third site relays events, but not the answer to the rollback check. */
+    @Test
+    @ExpectedToFail
+    void siteThatRestartsWhileOneLinkIsCutTakesOrders() {
+        startCluster();
+        postOffer(connectDealer("b"), 300);
+        dropMessages(Links.between("a", "c"));
+        runForMillis(2000);
+
+        cyclePower("c");
+        runForMillis(5000);
+
+        assertThat(awaitLeader("c").getNode().getReplicaStatuses().getStatuses())
+                .noneMatch(ReplicaStatus::awaitingRollbackCheck);
     }
 
     private List<MemoryFileSystem> copyDisksOfSiteC() {
