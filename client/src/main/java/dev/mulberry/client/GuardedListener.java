@@ -71,6 +71,11 @@ final class GuardedListener implements SessionListener {
     }
 
     @Override
+    public void onCancelRepeatAbandoned(Request cancel) {
+        runCallback("onCancelRepeatAbandoned", () -> delegate.onCancelRepeatAbandoned(cancel));
+    }
+
+    @Override
     public void onHistoryLost(EventId lastSurvivor) {
         runCallback("onHistoryLost", () -> delegate.onHistoryLost(lastSurvivor));
     }

@@ -144,6 +144,11 @@ final class RequestTracker implements SessionListener {
     }
 
     @Override
+    public void onCancelRepeatAbandoned(Request cancel) {
+        delegate.onCancelRepeatAbandoned(cancel);
+    }
+
+    @Override
     public void onHistoryLost(EventId lastSurvivor) {
         // The surviving fills were confirmed just before, so the lost ones are at the head.
         Queue<UnconfirmedFill> fills = fillsByLog.get(getLogKey(lastSurvivor.shard(), lastSurvivor.origin()));

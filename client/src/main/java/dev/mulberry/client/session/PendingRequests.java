@@ -37,6 +37,12 @@ final class PendingRequests {
     /** A scan visits every request, so it must be rare: an overloaded session has to spend its time reading answers. */
     private static final int EXPIRY_SCANS_PER_TIMEOUT = 16;
 
+    /** Tells a node that an earlier copy of a mass cancel may have run, so that a known id is no error. */
+    private static final long AGE_OF_RESEND = -1;
+
+    /** A low {@code maxPendingRequests} must not keep an application from cancelling all that it has placed over time. */
+    private static final long MIN_CANCEL_LIMIT = 131_072;
+
     private static final class Entry {
         final Request request;
         final long expiryNanos;
@@ -104,9 +110,13 @@ final class PendingRequests {
     /** When the newest cancel that the site has accepted was given to this session. */
     private long newestAcceptedCancelNanos = Long.MIN_VALUE;
 
+    /** The entries that repeat an accepted cancel. They do not count towards {@code maxPendingRequests}. */
+    private int repeatCount;
+
     private int site;
     private boolean subscribed;
     private boolean answered;
+    private boolean isRelay;
 
     PendingRequests(
             Cursors cursors,
@@ -144,6 +154,7 @@ final class PendingRequests {
 
     /** Has this session's mass cancels withdraw, at all sites, what the session of {@code source} may still start at its own. */
     void addRemoteRequests(PendingRequests source) {
+        isRelay = true;
         uncertainRequests.addAll(source.uncertainRequests);
         source.entriesById.values().forEach(entry -> uncertainRequests.addRequest(entry.request));
         uncertainRequests.onSiteChanged();
@@ -183,13 +194,16 @@ final class PendingRequests {
             existing.acceptanceReported = false;
             return;
         }
-        if (existing == null
-                && entriesById.size() >= (request.isCancel() ? 2L : 1L) * options.getMaxPendingRequests()) {
+        int unansweredCount = entriesById.size() - repeatCount;
+        long maxCount = request.isCancel()
+                ? Math.max(MIN_CANCEL_LIMIT, 2L * options.getMaxPendingRequests())
+                : options.getMaxPendingRequests();
+        if (existing == null && unansweredCount >= maxCount) {
             rejectCopy(
                     request,
                     nowNanos,
                     Reason.OVERLOADED,
-                    "the session has " + entriesById.size() + " unanswered requests");
+                    "the session has " + unansweredCount + " unanswered requests");
             return;
         }
         if (entriesById.isEmpty()) {
@@ -199,7 +213,7 @@ final class PendingRequests {
         // This copy needs the whole answer, of which the previous one has consumed a part.
         entry.uncertain = existing != null;
         sendEntry(entry, writer);
-        entriesById.put(request.requestId(), entry);
+        putEntry(entry);
     }
 
     /** Reports that a copy of {@code request} did not run, or {@code OUTCOME_UNKNOWN} if the application may have sent one before. */
@@ -260,7 +274,7 @@ final class PendingRequests {
     void retryAcceptedCancel(Cancel cancel) {
         if (cancel.equals(findAcceptedCancel(cancel.requestId()))) {
             Entry entry = Entry.ofAcceptedCancel(cancel);
-            entriesById.put(cancel.requestId(), entry);
+            putEntry(entry);
             rejectedEntries.add(entry);
         }
     }
@@ -268,8 +282,8 @@ final class PendingRequests {
     void repeatMassCancel(MassCancel massCancel, long ageNanos, @Nullable FrameWriter writer) {
         acceptedMassCancels.addMassCancel(massCancel, ageNanos);
         Entry entry = Entry.ofAcceptedCancel(massCancel);
-        if (acceptedMassCancels.isLatest(massCancel)
-                && entriesById.putIfAbsent(massCancel.requestId(), entry) == null) {
+        if (acceptedMassCancels.isLatest(massCancel) && !entriesById.containsKey(massCancel.requestId())) {
+            putEntry(entry);
             sendEntry(entry, writer);
         }
     }
@@ -305,7 +319,7 @@ final class PendingRequests {
         if (retry) {
             rejectedEntries.add(entry);
         } else if (reason == Reason.REQUEST_ID_REUSED && entry.isRepeatOfAcceptedCancel()) {
-            entriesById.remove(requestId);
+            removeEntry(requestId);
         } else {
             abandonEntry(entry, reason, detail);
         }
@@ -375,9 +389,12 @@ final class PendingRequests {
         sendAndClear(heldEntries, writer);
     }
 
-    /** Ends every request. The repeat of a cancel whose acceptance was reported ends silently, because its outcome is known. */
+    /** Ends every request. A cancel whose acceptance was reported is not rejected, because that acceptance was true. */
     void abandonAllRequests(String detail) {
-        entriesById.values().removeIf(entry -> entry.acceptanceReported);
+        for (Entry repeat : selectEntries(entry -> entry.acceptanceReported)) {
+            removeEntry(repeat.request.requestId());
+            listener.onCancelRepeatAbandoned(repeat.request);
+        }
         abandonRequests(request -> true, detail);
     }
 
@@ -461,7 +478,7 @@ final class PendingRequests {
     }
 
     private void removeAnsweredEntry(long requestId) {
-        entriesById.remove(requestId);
+        removeEntry(requestId);
         resendDetector.addId(requestId);
     }
 
@@ -517,7 +534,23 @@ final class PendingRequests {
     }
 
     private void repeatAcceptedCancel(Request cancel) {
-        entriesById.putIfAbsent(cancel.requestId(), Entry.ofAcceptedCancel(cancel));
+        if (!entriesById.containsKey(cancel.requestId())) {
+            putEntry(Entry.ofAcceptedCancel(cancel));
+        }
+    }
+
+    private void putEntry(Entry entry) {
+        repeatCount += countRepeats(entry) - countRepeats(entriesById.put(entry.request.requestId(), entry));
+    }
+
+    private @Nullable Entry removeEntry(long requestId) {
+        Entry entry = entriesById.remove(requestId);
+        repeatCount -= countRepeats(entry);
+        return entry;
+    }
+
+    private static int countRepeats(@Nullable Entry entry) {
+        return entry != null && entry.isRepeatOfAcceptedCancel() ? 1 : 0;
     }
 
     private static boolean isExpired(Entry entry, long nowNanos) {
@@ -570,6 +603,12 @@ final class PendingRequests {
         long ageMillis = 0;
         if (entry.request instanceof MassCancel massCancel) {
             ageMillis = acceptedMassCancels.getAgeMillis(massCancel);
+            if (ageMillis == 0
+                    && (entry.uncertain
+                            || isRelay
+                            || resendDetector.mayHaveRun(massCancel.requestId(), getSubmissionNanos(entry)))) {
+                ageMillis = AGE_OF_RESEND;
+            }
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
         }
@@ -579,7 +618,7 @@ final class PendingRequests {
     }
 
     private void abandonEntry(Entry entry, Reason reason, String detail) {
-        if (entriesById.remove(entry.request.requestId()) == null) {
+        if (removeEntry(entry.request.requestId()) == null) {
             return;
         }
         if (entry.inFlight) {

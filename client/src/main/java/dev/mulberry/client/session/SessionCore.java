@@ -57,6 +57,7 @@ public final class SessionCore {
     private final PendingRequests requests;
     private final PendingQueries queries;
     private final CancelRelay cancelRelay;
+    private final OffRouteCancels offRouteCancels;
     private final ReportStream reports;
     private final ReportWindow window;
     private final StreamStart streamStart = new StreamStart();
@@ -96,6 +97,18 @@ public final class SessionCore {
                         nanoClock,
                         random),
                 listener);
+        this.offRouteCancels = new OffRouteCancels(
+                connector,
+                (siteConnector, cancelListener) -> new SessionCore(
+                        siteConnector,
+                        options.withDefaults()
+                                .withConnectTimeout(Duration.ofMillis(Integer.MAX_VALUE))
+                                .withCancelRelayDelay(options.getCancelRelayDelay()),
+                        cancelListener,
+                        codecs,
+                        nanoClock,
+                        random),
+                listener);
         this.reports = new ReportStream(codecs, cursors, requests, listener);
         this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
@@ -113,7 +126,10 @@ public final class SessionCore {
         long nowNanos = nanoClock.getAsLong();
         if (closed) {
             requests.rejectCopy(request, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
-        } else if (isOutsideRoute(request.instrument())) {
+        } else if (request instanceof Cancel cancel && isOutsideRoute(cancel.instrument())) {
+            hasSentCancel = true;
+            offRouteCancels.sendCancel(cancel);
+        } else if (isOutsideRoute(request.instrument()) && !request.isCancel()) {
             requests.rejectCopy(
                     request, nowNanos, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
         } else {
@@ -127,7 +143,9 @@ public final class SessionCore {
 
     /** Repeats {@code massCancel} as if this session had had it accepted {@code ageNanos} ago. */
     public void repeatMassCancel(MassCancel massCancel, long ageNanos) {
-        if (!closed) {
+        if (closed) {
+            listener.onCancelRepeatAbandoned(massCancel);
+        } else {
             requests.repeatMassCancel(massCancel, ageNanos, links.getWriter());
         }
     }
@@ -160,6 +178,7 @@ public final class SessionCore {
         if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
             cursors.clearSeen();
         }
+        offRouteCancels.moveToSite(connector);
         requests.onSiteChanged();
     }
 
@@ -214,7 +233,7 @@ public final class SessionCore {
         }
         deadlineNanos = Math.min(deadlineNanos, links.poll(nowNanos, answerExpected));
         if (hasSentCancel) {
-            deadlineNanos = Math.min(deadlineNanos, cancelRelay.poll(nowNanos));
+            deadlineNanos = Math.min(deadlineNanos, Math.min(cancelRelay.poll(nowNanos), offRouteCancels.poll()));
         }
         return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
     }
@@ -260,6 +279,7 @@ public final class SessionCore {
             closed = true;
             links.close(/* logOut= */ cause == null);
             cancelRelay.close();
+            offRouteCancels.close();
             requests.abandonAllRequests(CLOSED_DETAIL);
             MulberryException failure =
                     cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL);

@@ -54,6 +54,12 @@ public interface SessionListener {
      */
     default void onCancelRelayed(Request cancel, int site) {}
 
+    /**
+     * Reports that the session closed while it repeated a cancel or mass cancel that a site had accepted. If that site was lost before
+     * it shipped the cancel, the targets still trade, so repeat the cancel in the next session.
+     */
+    default void onCancelRepeatAbandoned(Request cancel) {}
+
     /** Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void. */
     default void onHistoryLost(EventId lastSurvivor) {}
 

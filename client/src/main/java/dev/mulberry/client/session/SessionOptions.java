@@ -95,7 +95,7 @@ public final class SessionOptions {
                 copy -> copy.cancelRelayDelay = delay.isZero() ? delay : requireMillis("cancelRelayDelay", delay));
     }
 
-    /** Sets the number of unanswered requests at which more are {@code OVERLOADED}; twice that for cancels. Default: 65,536. */
+    /** Sets the number of unanswered requests at which more are {@code OVERLOADED}; for cancels twice that, and at least 131,072. Default: 65,536. */
     public SessionOptions withMaxPendingRequests(int count) {
         if (count < 1) {
             throw new IllegalArgumentException("maxPendingRequests must be positive: " + count);

@@ -1,0 +1,96 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Reason;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the cancels of instruments outside a session's {@link LeaderRoute}. The session gets no reports of those shards, so the cancels use a
+ * second session of all shards, which is open until they are final. The session of the other route delivers the same reports as new
+ * ones, so here they are repeated answers.
+ */
+final class OffRouteCancels implements SessionListener {
+    private final Map<Long, Cancel> openCancelsById = new HashMap<>();
+    private final BiFunction<Connector, SessionListener, SessionCore> sessionFactory;
+    private final SessionListener listener;
+
+    private Connector connector;
+    private @Nullable SessionCore session;
+
+    OffRouteCancels(
+            Connector connector,
+            BiFunction<Connector, SessionListener, SessionCore> sessionFactory,
+            SessionListener listener) {
+        this.connector = connector;
+        this.sessionFactory = sessionFactory;
+        this.listener = listener;
+    }
+
+    void sendCancel(Cancel cancel) {
+        if (session == null || session.isClosed()) {
+            openCancelsById.clear();
+            session = sessionFactory.apply(connector, this);
+        }
+        openCancelsById.putIfAbsent(cancel.requestId(), cancel);
+        session.sendRequest(cancel);
+    }
+
+    void moveToSite(Connector newConnector) {
+        connector = newConnector;
+        if (session != null) {
+            session.moveToSite(newConnector, MovePolicy.ACCEPT_OLDER_STATE);
+        }
+    }
+
+    /** Returns the next deadline. */
+    long poll() {
+        if (openCancelsById.isEmpty()) {
+            close();
+        }
+        return session == null || session.isClosed() ? Long.MAX_VALUE : session.poll();
+    }
+
+    void close() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    @Override
+    public void onEncodedReport(ExecutionReportDecoder report) {
+        Cancel cancel = openCancelsById.get(report.requestId());
+        if (cancel != null && ReportMatcher.answersRequest(report, cancel, report.origin())) {
+            if (report.flags().terminal()) {
+                openCancelsById.remove(cancel.requestId());
+            }
+            listener.onEncodedRepeatedAnswer(report);
+        }
+    }
+
+    @Override
+    public void onEncodedRepeatedAnswer(ExecutionReportDecoder report) {
+        onEncodedReport(report);
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        openCancelsById.remove(request.requestId(), request);
+        listener.onRejected(request, reason, detail);
+    }
+
+    @Override
+    public void onCancelRelayed(Request cancel, int site) {
+        listener.onCancelRelayed(cancel, site);
+    }
+
+    @Override
+    public void onCancelRepeatAbandoned(Request cancel) {
+        listener.onCancelRepeatAbandoned(cancel);
+    }
+}
