@@ -25,8 +25,13 @@
   <!-- Starts every entry. Each command follows as an int32 length and a message. -->
   <sbe:message name="EntryHeader" id="1">
     <field name="wallNanos" id="1" type="int64" description="The checked wall time, or UNSTAMPED"/>
-    <field name="shardTimeNanos" id="2" type="int64" description="Monotonic across leaders; drives all timeouts"/>
+    <field name="shardTimeNanos" id="2" type="int64" description="Monotonic across leaders; drives all timers"/>
     <field name="originVerified" id="3" type="flag" description="0 while the site may have been rolled back"/>
+    <field name="earliestReferenceNanos" id="4" type="int64" sinceVersion="5" description="Reference time is at least this"/>
+    <field name="latestReferenceNanos" id="5" type="int64" sinceVersion="5" description="Reference time is at most this"/>
+    <field name="newLeadership" id="6" type="flag" sinceVersion="5" description="1 if this leadership has stamped no earlier entry"/>
+    <field name="firstPeerSilenceMillis" id="7" type="int32" sinceVersion="5" description="The time since the last contact with the next site"/>
+    <field name="secondPeerSilenceMillis" id="8" type="int32" sinceVersion="5"/>
   </sbe:message>
 
   <!-- A dealer's firm offer or bid. -->

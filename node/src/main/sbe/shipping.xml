@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.shipping.codec" id="6"
-                   version="2" byteOrder="littleEndian" description="Replication of one shard between sites">
+                   version="3" byteOrder="littleEndian" description="Replication of one shard between sites">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -46,6 +46,7 @@
     <field name="siteB" id="8" type="SiteProgress"/>
     <field name="siteC" id="9" type="SiteProgress"/>
     <field name="catchUpSpeed" id="10" type="float"/>
+    <field name="thirdSiteSilenceNanos" id="11" type="int64" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="EventBatch" id="2" description="Consecutive committed events of any origin log">

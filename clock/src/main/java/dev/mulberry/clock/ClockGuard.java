@@ -33,6 +33,12 @@ public final class ClockGuard {
         return reference != null;
     }
 
+    /** Returns the last published estimate of reference time, or null before the first. */
+    public @Nullable TimeEstimate getReferenceEstimate() {
+        Reference current = reference;
+        return current == null ? null : current.estimate;
+    }
+
     /** Returns a wall reading that passed the clock check, or {@link HybridTimestamp#UNSTAMPED}. Call it per batch. */
     public long readCheckedWallNanos() {
         long wallNanos = tryReadWallNanos();

@@ -64,14 +64,14 @@ final class EntryPrefetcher {
         if (announcedBytes > WINDOW_BYTES) {
             return false;
         }
-        startScan(offset, length);
+        startScan(entry, offset, length);
         scanWindow(entry, Integer.MAX_VALUE);
         announcedEntryCount++;
         return rows.getLookupCount() < WINDOW_LOOKUP_COUNT;
     }
 
-    void beginEntry(int offset, int length) {
-        startScan(offset, length);
+    void beginEntry(DirectBuffer entry, int offset, int length) {
+        startScan(entry, offset, length);
         if (announcedEntryCount > 0) {
             announcedEntryCount--;
             scanOffset = entryEndOffset;
@@ -96,8 +96,8 @@ final class EntryPrefetcher {
         rows.loadRows();
     }
 
-    private void startScan(int offset, int length) {
-        scanOffset = offset + EntryWriter.HEADER_BYTES;
+    private void startScan(DirectBuffer entry, int offset, int length) {
+        scanOffset = offset + EntryWriter.readHeaderLength(entry, offset, length);
         importEndOffset = 0;
         entryEndOffset = offset + length;
     }

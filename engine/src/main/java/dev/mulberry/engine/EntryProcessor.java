@@ -33,6 +33,8 @@ import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
@@ -98,7 +100,7 @@ final class EntryProcessor {
             runDueWork();
         }
         int limit = offset + length;
-        int position = offset + EntryWriter.HEADER_BYTES;
+        int position = offset + EntryWriter.readHeaderLength(entry, offset, length);
         while (limit - position >= Integer.BYTES + HEADER_BYTES) {
             prefetcher.advanceTo(entry, position);
             int commandLength = entry.getInt(position, ByteOrder.LITTLE_ENDIAN);
@@ -163,7 +165,8 @@ final class EntryProcessor {
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {
         header.wrap(entry, offset);
-        if (length < EntryWriter.HEADER_BYTES
+        if (length < EntryWriter.readHeaderLength(entry, offset, length)
+                || header.blockLength() < EntryHeaderDecoder.earliestReferenceNanosEncodingOffset()
                 || header.schemaId() != EntryHeaderDecoder.SCHEMA_ID
                 || header.templateId() != EntryHeaderDecoder.TEMPLATE_ID) {
             throw new IllegalArgumentException("entry of length " + length + " does not start with an entry header");
@@ -175,9 +178,26 @@ final class EntryProcessor {
         entryHeader.wrapAndApplyHeader(entry, offset, header);
         log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
         state.controls().beginEntry(header.version());
+        if (header.version() >= ShardClock.DEADLINE_RULES_VERSION
+                && header.blockLength() >= EntryHeaderDecoder.BLOCK_LENGTH) {
+            applyLeaderObservations();
+        }
         state.requests().beginEntry();
         budget.beginEntry();
-        prefetcher.beginEntry(offset, length);
+        prefetcher.beginEntry(entry, offset, length);
+    }
+
+    /** Runs before any work of the entry, so that every match checks its deadlines against current values. */
+    private void applyLeaderObservations() {
+        state.clock()
+                .recordReferenceTime(
+                        entryHeader.earliestReferenceNanos(),
+                        entryHeader.latestReferenceNanos(),
+                        entryHeader.newLeadership() != 0);
+        long elapsedNanos = state.clock().getElapsedNanos();
+        int site = state.getLocalSite();
+        state.contacts().recordSilence(Sites.getFirstPeer(site), entryHeader.firstPeerSilenceMillis(), elapsedNanos);
+        state.contacts().recordSilence(Sites.getSecondPeer(site), entryHeader.secondPeerSilenceMillis(), elapsedNanos);
     }
 
     /** A committed command is replayed at every start, so one that is unknown or truncated is skipped, not fatal. */

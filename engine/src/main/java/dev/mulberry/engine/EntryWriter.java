@@ -2,6 +2,8 @@ package dev.mulberry.engine;
 
 import dev.mulberry.engine.command.EntryHeaderEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.site.Contacts;
+import dev.mulberry.engine.site.ShardClock;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -18,10 +20,23 @@ public final class EntryWriter {
     /** The newest rules version that this release applies. */
     public static final int MAX_RULES_VERSION = EntryHeaderEncoder.SCHEMA_VERSION;
 
+    /** The longest suspension timeout, and the silence of a site with which there has been no contact. */
+    public static final long MAX_SILENCE_NANOS = Contacts.MAX_DURATION_NANOS;
+
     private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder messageHeader = new MessageHeaderEncoder();
     private final EntryHeaderEncoder entryHeader = new EntryHeaderEncoder();
     private int length = HEADER_BYTES;
+
+    /** Returns the header length of the entry at {@code offset}. Earlier releases wrote less than {@link #HEADER_BYTES}. */
+    static int readHeaderLength(DirectBuffer entry, int offset, int entryLength) {
+        if (entryLength < MessageHeaderEncoder.ENCODED_LENGTH) {
+            return HEADER_BYTES;
+        }
+        return MessageHeaderEncoder.ENCODED_LENGTH
+                + Short.toUnsignedInt(entry.getShort(
+                        offset + MessageHeaderEncoder.blockLengthEncodingOffset(), ByteOrder.LITTLE_ENDIAN));
+    }
 
     /** Discards the commands. */
     public void reset() {
@@ -48,6 +63,27 @@ public final class EntryWriter {
                 .wallNanos(wallNanos)
                 .shardTimeNanos(shardTimeNanos)
                 .originVerified(CommandWriter.encodeFlag(originVerified));
+        setReferenceTime(wallNanos, 0, /* newLeadership= */ false);
+        setPeerSilences(0, 0);
+    }
+
+    /** Sets the reference time of the header that was just written. {@code newLeadership} holds until a leader has stamped an entry. */
+    public void setReferenceTime(long timeNanos, long uncertaintyNanos, boolean newLeadership) {
+        entryHeader
+                .earliestReferenceNanos(timeNanos - uncertaintyNanos)
+                .latestReferenceNanos(timeNanos + uncertaintyNanos)
+                .newLeadership(CommandWriter.encodeFlag(newLeadership));
+    }
+
+    /** Sets, in the header that was just written, the time since the leader's last contact with each other site. */
+    public void setPeerSilences(long firstPeerNanos, long secondPeerNanos) {
+        entryHeader
+                .firstPeerSilenceMillis(encodeSilence(firstPeerNanos))
+                .secondPeerSilenceMillis(encodeSilence(secondPeerNanos));
+    }
+
+    private static int encodeSilence(long silenceNanos) {
+        return (int) Math.ceilDiv(Math.clamp(silenceNanos, 0, MAX_SILENCE_NANOS), ShardClock.NANOS_PER_MILLI);
     }
 
     /** Changes the rules version of the header that was just written. */

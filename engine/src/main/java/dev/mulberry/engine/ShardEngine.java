@@ -209,6 +209,11 @@ public final class ShardEngine {
         return state.contacts().isReachable(site);
     }
 
+    /** Returns whether an entry that reports {@code silenceNanos} for {@code site} may suspend postings. */
+    public boolean isSuspensionScanDue(int site, long silenceNanos) {
+        return state.contacts().isSuspensionScanDue(site, silenceNanos);
+    }
+
     public long getRoundTripNanos(int site) {
         return state.contacts().getRoundTripNanos(site);
     }

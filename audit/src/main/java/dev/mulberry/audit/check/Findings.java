@@ -44,6 +44,7 @@ public final class Findings {
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
+        new DeadlineCheck(shard, this, tracesById).checkFills();
         MassCancelCheck.checkAges(shard.history(), this, tracesById);
         new OperatorCheck(this).checkCloses(shard.history(), tracesById);
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();

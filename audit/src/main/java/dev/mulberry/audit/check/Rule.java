@@ -101,6 +101,10 @@ public enum Rule {
     SOLD_OUT_POSTING_STAYS_CLOSED("matching"),
     /** No order keeps resting while its site holds quota that it could fill. */
     NO_FILLABLE_ORDER_RESTS("matching"),
+    /** A queued order does not fill after its quota wait. */
+    FILL_WITHIN_QUOTA_WAIT("matching"),
+    /** A site does not fill a posting while it lacks an event of the home that is older than the posting's suspension timeout. */
+    FILL_WITHIN_SUSPENSION_TIMEOUT("matching"),
 
     /** No order above an account's maximum quantity runs, nor more through one node than its rate and burst allow. */
     LIMIT_IS_ENFORCED("limits"),

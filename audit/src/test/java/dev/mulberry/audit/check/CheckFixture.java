@@ -15,6 +15,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -117,6 +118,27 @@ abstract class CheckFixture {
 
     final void fillFromNewPosting(int site, Order newOrder) {
         builder.addFill(site, newOrder, builder.addPosting(SITE_A, newOrder.quantity()));
+    }
+
+    final void fillQueuedOrder(int delaySeconds) {
+        Order queued = builder.sendOrder(SITE_B, 5);
+        builder.addEventWithoutReport(
+                SITE_B, "ORDER_QUEUED", builder.trader.accountId(), queued.requestId(), RecordBuilder.PRICE);
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
+        fillFromNewPosting(SITE_B, queued);
+    }
+
+    final void fillWithoutLastEventOfHome(int delaySeconds) {
+        Post post = builder.sendRequest(
+                builder.dealer,
+                SITE_A,
+                Post.offer(++builder.nowNanos, RecordBuilder.BOND, RecordBuilder.PRICE, 5)
+                        .withSuspendAfterSilence(Duration.ofSeconds(2)));
+        builder.addDealerReport(SITE_A, ReportType.POSTED, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
+        builder.addSiteEvent(SITE_B, "IMPORTED", List.of());
+        builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
     }
 
     final Order restOrderAtRetiredSite() {

@@ -71,6 +71,8 @@ class FindingsTest extends CheckFixture {
         List<Observation> traderLog = builder.trader.observations();
         return switch (rule) {
             case NO_OVERSELL -> () -> builder.addFill(SITE_C, builder.sendOrder(SITE_C, 1), soldOutPosting);
+            case FILL_WITHIN_QUOTA_WAIT -> () -> fillQueuedOrder(3);
+            case FILL_WITHIN_SUSPENSION_TIMEOUT -> () -> fillWithoutLastEventOfHome(4);
             case QUANTITY_AS_REQUESTED -> () -> builder.addAmend(SITE_A, soldOutPosting, 50, 101);
             case NO_LOST_INVENTORY -> () -> builder.addAmend(SITE_A, soldOutPosting, 101, 101);
             case ORDER_TERMS_RESPECTED -> () -> fillFromNewPosting(SITE_C, builder.sendOrder(SITE_B, 5));

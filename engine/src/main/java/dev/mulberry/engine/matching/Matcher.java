@@ -8,6 +8,7 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Suspensions;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.WorkBudget;
@@ -29,6 +30,7 @@ public final class Matcher {
     private final SumTrees trees;
     private final Escrow escrow;
     private final Withdrawals withdrawals;
+    private final Suspensions suspensions;
     private final EventLog log;
     private final SearchLimit search;
     private final IntConsumer fillHandler;
@@ -43,6 +45,7 @@ public final class Matcher {
         trees = postings.getTrees();
         escrow = state.escrow();
         withdrawals = state.withdrawals();
+        suspensions = new Suspensions(state, log);
         this.log = log;
         this.search = search;
         this.fillHandler = fillHandler;
@@ -74,12 +77,17 @@ public final class Matcher {
         fillOrder(order, order.getLimitRank(), Integer.MAX_VALUE);
     }
 
-    /** Takes a posting that a mass cancel covers out of the book's sums ahead of the sweep, and returns whether it did. */
-    public boolean stopIfWithdrawn(int posting) {
-        if (!withdrawals.coversPosting(posting)) {
+    /**
+     * Takes a posting out of the book's sums, ahead of the background work, if a mass cancel covers it or its suspension timeout has passed. Returns whether it did.
+     */
+    public boolean stopIfUntradable(int posting) {
+        if (withdrawals.coversPosting(posting)) {
+            escrow.excludeUntilSweep(posting);
+        } else if (suspensions.isOverdue(posting)) {
+            suspensions.suspendAtMatch(posting);
+        } else {
             return false;
         }
-        escrow.excludeUntilSweep(posting);
         search.recordRemovedRow();
         return true;
     }
@@ -106,7 +114,8 @@ public final class Matcher {
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (escrow.isValidFillSize(posting, quantity)
                     && !escrow.hasPredecessorBalances(posting)
-                    && !withdrawals.coversPosting(posting)) {
+                    && !withdrawals.coversPosting(posting)
+                    && !suspensions.isOverdue(posting)) {
                 remaining -= quantity;
             }
             posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining) : NO_ROW;
@@ -153,7 +162,7 @@ public final class Matcher {
             } else if (escrow.hasPredecessorBalances(posting)) {
                 // A scan is removing such shares, so a later walk gets further.
                 resultAtLimit = MatchResult.SUSPENDED;
-            } else if (!stopIfWithdrawn(posting)) {
+            } else if (!stopIfUntradable(posting)) {
                 remaining -= quantity;
                 fillCount++;
                 if (execute) {

@@ -35,6 +35,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int QUOTA_WAIT_MILLIS = LAYOUT.addInt();
     private static final int PRICE_PROTECTION_BPS = LAYOUT.addInt();
     private static final int SUSPENDED = LAYOUT.addInt();
+    private static final int DEADLINE_NANOS = LAYOUT.addLong();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -173,6 +174,15 @@ public final class WaitingOrders extends RequestRows {
 
     public long getExpiryNanos(int row) {
         return table.get(row, EXPIRY_NANOS);
+    }
+
+    /** Returns the elapsed time at which the order's last attempt is due. An order of earlier rules has only its expiry. */
+    public long getDeadlineNanos(int row) {
+        return Math.max(table.get(row, DEADLINE_NANOS), getExpiryNanos(row));
+    }
+
+    public void raiseDeadline(int row, long elapsedNanos) {
+        table.set(row, DEADLINE_NANOS, Math.max(table.get(row, DEADLINE_NANOS), elapsedNanos));
     }
 
     public boolean isWithdrawn(int row, Withdrawals withdrawals) {

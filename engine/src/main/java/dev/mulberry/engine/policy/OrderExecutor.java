@@ -30,6 +30,9 @@ final class OrderExecutor {
     /** An IOC or FOK order that would be suspended for longer expires as OVERLOADED. */
     private static final long MAX_SUSPENSION_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
+    /** An order's last attempt is due at its deadline, and no timer is exact. A later attempt matches nothing. */
+    private static final long MAX_TIMER_DELAY_NANOS = 100 * ShardClock.NANOS_PER_MILLI;
+
     private static final int MAX_MATCHES_PER_ATTEMPT = 3;
 
     /** What an attempt leaves to do. */
@@ -42,7 +45,11 @@ final class OrderExecutor {
         /** Quota exists, but a request would not bring it. */
         UNOBTAINABLE,
         SOLD_OUT,
-        OVER_LIMIT
+        OVER_LIMIT,
+        /** The deadline passed while the order waited for quota. */
+        WAIT_TIMED_OUT,
+        /** The deadline passed while the order was suspended. */
+        SUSPENSION_TIMED_OUT
     }
 
     private final ShardState state;
@@ -93,6 +100,7 @@ final class OrderExecutor {
                     order.isDay() ? WaitingOrders.NEVER : clock.getShardTimeNanos() + order.getQuotaWaitNanos();
             int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
             orders.saveWaitTerms(row, order);
+            extendDeadline(row, order.getQuotaWaitNanos());
             scheduleNextAttempt(row, order, outcome);
         }
     }
@@ -132,7 +140,14 @@ final class OrderExecutor {
 
     private void continueOrder(int row, long quantityAhead, Discount discount) {
         Order order = orders.loadOrder(row, waitingOrder);
-        Outcome outcome = runAttempt(order, row, quantityAhead, discount);
+        Outcome outcome;
+        if (checksDeadlines() && clock.getElapsedNanos() - MAX_TIMER_DELAY_NANOS > orders.getDeadlineNanos(row)) {
+            outcome = orders.isSuspended(row) ? Outcome.SUSPENSION_TIMED_OUT : Outcome.WAIT_TIMED_OUT;
+            // The expiry prefetches quota, which must not continue the search of an earlier step.
+            search.beginSearch(/* isLong= */ false);
+        } else {
+            outcome = runAttempt(order, row, quantityAhead, discount);
+        }
         if (endOrderIfDone(order, outcome, /* mayWait= */ clock.getShardTimeNanos() < orders.getExpiryNanos(row))) {
             orders.removeOrder(row);
             if (outcome != Outcome.FILLED && orders.hasRestingOrders(order.getBook())) {
@@ -276,7 +291,8 @@ final class OrderExecutor {
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
             case REQUEST_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
-            case UNOBTAINABLE -> Reason.NO_LOCAL_QUOTA;
+            case UNOBTAINABLE, WAIT_TIMED_OUT -> Reason.NO_LOCAL_QUOTA;
+            case SUSPENSION_TIMED_OUT -> Reason.OVERLOADED;
             case SOLD_OUT -> Reason.SOLD_OUT;
             case OVER_LIMIT -> Reason.QUANTITY_LIMIT;
         };
@@ -308,7 +324,19 @@ final class OrderExecutor {
         int accountId = orders.getAccountId(row);
         orders.setSuspended(row, true);
         orders.setTimer(row, clock.getShardTimeNanos() + pacer.getDelayNanos(accountId));
+        extendDeadline(row, pacer.getDelayNanos(accountId));
         pacer.chargeRows(accountId, SearchLimit.LONG_WALK_ROWS);
+    }
+
+    /** Allows an attempt {@code delayNanos} from now. */
+    private void extendDeadline(int row, long delayNanos) {
+        if (checksDeadlines()) {
+            orders.raiseDeadline(row, clock.getElapsedNanos() + delayNanos);
+        }
+    }
+
+    private boolean checksDeadlines() {
+        return state.controls().getRulesVersion() >= ShardClock.DEADLINE_RULES_VERSION;
     }
 
     /** One posting can start the timers of any number of resting orders, so these are paced too. */

@@ -46,7 +46,7 @@ final class PriceProtection {
         long remaining = order.getRemaining();
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
         for (int visitedCount = 0; posting != NO_ROW && search.tryVisitRow(visitedCount); visitedCount++) {
-            if (matcher.stopIfWithdrawn(posting)) {
+            if (matcher.stopIfUntradable(posting)) {
                 posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
                 continue;
             }

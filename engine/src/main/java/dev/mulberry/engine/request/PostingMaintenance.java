@@ -7,22 +7,28 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Suspensions;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 
 /**
  * Logs what this site owes for a posting without a request: suspension, the report of in-doubt quota, the release of a
  * frozen reserve, and the close of a sold-out posting. A review is idempotent, so a needless one is harmless.
  */
 final class PostingMaintenance {
+    /** Not a multiple of the heartbeat interval, so that the checks do not always see the same silence. */
+    private static final long RESUMPTION_CHECK_INTERVAL_NANOS = 330 * ShardClock.NANOS_PER_MILLI;
+
     private final ShardState state;
+    private final Suspensions suspensions;
     private final Postings postings;
     private final Escrow escrow;
     private final EventLog log;
     private final QuotaMover mover;
     private final int localSite;
 
-    /** The earliest shard time at which a posting's suspension timeout passes, or 0. */
+    /** The earliest shard time at which a posting's suspension timeout passes or its resumption is checked, or 0. */
     private long nextSuspensionNanos;
 
     /** 1 if a frozen posting or a resting order may be waiting for this site's reserve to become usable. */
@@ -34,6 +40,7 @@ final class PostingMaintenance {
         escrow = state.escrow();
         this.log = log;
         this.mover = mover;
+        suspensions = new Suspensions(state, log);
         localSite = state.getLocalSite();
         state.store()
                 .addScalar(
@@ -46,7 +53,9 @@ final class PostingMaintenance {
 
     /** Returns the shard time from which all postings need another review. */
     long getNextScanNanos() {
-        if (awaitsReserve != 0 && mover.isReserveUsable()) {
+        if ((awaitsReserve != 0 && mover.isReserveUsable())
+                || isSuspensionScanDue(Sites.getFirstPeer(localSite))
+                || isSuspensionScanDue(Sites.getSecondPeer(localSite))) {
             return 0;
         }
         return nextSuspensionNanos == 0 ? Long.MAX_VALUE : nextSuspensionNanos;
@@ -59,6 +68,7 @@ final class PostingMaintenance {
 
     void beginScan() {
         nextSuspensionNanos = 0;
+        state.contacts().clearSuspensionScans();
         awaitsReserve = mover.isReserveUsable() ? 0 : 1;
     }
 
@@ -117,13 +127,34 @@ final class PostingMaintenance {
                     + postings.getSuspendAfterMillis(posting) * ShardClock.NANOS_PER_MILLI;
             suspend = dueNanos <= state.clock().getShardTimeNanos()
                     || postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED);
-            if (!suspend && (nextSuspensionNanos == 0 || dueNanos < nextSuspensionNanos)) {
-                nextSuspensionNanos = dueNanos;
+            if (!suspend) {
+                scheduleScan(dueNanos);
+            }
+        }
+        if (suspensions.isCheckedAtMatch(posting)) {
+            suspend |= suspensions.isOverdue(posting);
+            if (!suspend) {
+                state.contacts().scheduleSuspensionScan(home, suspensions.getTimeoutNanos(posting));
+            } else if (state.contacts().isReachable(home)) {
+                // No change of reachability will start the scan that resumes the posting.
+                scheduleScan(state.clock().getShardTimeNanos() + RESUMPTION_CHECK_INTERVAL_NANOS);
             }
         }
         if (suspend != postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED)) {
-            log.append(beginEvent(suspend ? EventType.SUSPENDED : EventType.RESUMED, posting));
+            suspensions.logChange(posting, suspend);
         }
+    }
+
+    private void scheduleScan(long dueNanos) {
+        if (nextSuspensionNanos == 0 || dueNanos < nextSuspensionNanos) {
+            nextSuspensionNanos = dueNanos;
+        }
+    }
+
+    private boolean isSuspensionScanDue(int site) {
+        return state.contacts()
+                .isSuspensionScanDue(
+                        site, state.clock().getElapsedNanos() - state.contacts().getLastContactNanos(site));
     }
 
     private Event beginEvent(EventType type, int posting) {

@@ -1,22 +1,29 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 
 /**
  * Turns the commands that a shard's leader receives during one poll into one log entry, and gives it its time.
  *
- * <p>An entry carries two times. The wall time, checked for every entry, becomes the events' timestamps. Timeouts use
+ * <p>An entry carries two times. The wall time, checked for every entry, becomes the events' timestamps. Timers use
  * the <em>shard time</em> instead, which each leader continues on its monotonic clock, because wall clocks may differ by
- * 600 ms from one leader to the next.
+ * 600 ms from one leader to the next. The header also has reference time and the silence of each other site, from which the engine
+ * decides whether a deadline has passed, however long the shard had no leader.
  *
  * <p>A checkpoint writes a group's unapplied entries again. If they filled the write-ahead log, no checkpoint could free
  * it, and a new leader could not write the entry that commits them. So entries beyond the shard's part of the log are
@@ -39,6 +46,8 @@ final class EntryProposer {
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
+    private boolean hasStampedEntry;
+    private final LongUnaryOperator[] silenceSourcesBySite = new LongUnaryOperator[NodeId.MAX_SITE_COUNT];
     /** When the oldest unproposed command that a client awaits arrived, or 0 if there is none. */
     private long firstRequestNanos;
 
@@ -65,6 +74,8 @@ final class EntryProposer {
         entry.reset();
         unappliedBytes = 0;
         unappliedEntryCount = 0;
+        hasStampedEntry = false;
+        Arrays.fill(silenceSourcesBySite, (LongUnaryOperator) _ -> EntryWriter.MAX_SILENCE_NANOS);
         proposedRulesVersion = engine.getRulesVersion();
         shardTimeOffsetNanos = engine.getShardTimeNanos() - timeSource.getMonotonicNanos();
     }
@@ -137,6 +148,10 @@ final class EntryProposer {
         this.originLogVerified = originLogVerified;
     }
 
+    void setSilenceSource(int site, LongUnaryOperator source) {
+        silenceSourcesBySite[site] = source;
+    }
+
     long getProposedBytes() {
         return proposedBytes;
     }
@@ -149,9 +164,26 @@ final class EntryProposer {
         return replica.getRaftGroup().getUnappliedBytes() < maxLoggedBytes;
     }
 
+    /** Wall time is read first, so that a pause between the readings cannot stamp a fill after its deadline. */
+    private void writeHeader(EntryWriter writer) {
+        long wallNanos = clockGuard.readCheckedWallNanos();
+        long nowNanos = timeSource.getMonotonicNanos();
+        lastProposedShardTimeNanos = nowNanos + shardTimeOffsetNanos;
+        writer.writeHeader(wallNanos, lastProposedShardTimeNanos, originLogVerified);
+        TimeEstimate reference = clockGuard.getReferenceEstimate();
+        if (reference != null && wallNanos != HybridTimestamp.UNSTAMPED) {
+            long rawNanos = timeSource.getRawMonotonicNanos();
+            writer.setReferenceTime(
+                    reference.getTimeAt(rawNanos), reference.getUncertaintyAt(rawNanos), !hasStampedEntry);
+            hasStampedEntry = true;
+        }
+        writer.setPeerSilences(
+                silenceSourcesBySite[Sites.getFirstPeer(node.getSite())].applyAsLong(nowNanos),
+                silenceSourcesBySite[Sites.getSecondPeer(node.getSite())].applyAsLong(nowNanos));
+    }
+
     private void proposeEntry(EntryWriter writer) {
-        lastProposedShardTimeNanos = timeSource.getMonotonicNanos() + shardTimeOffsetNanos;
-        writer.writeHeader(clockGuard.readCheckedWallNanos(), lastProposedShardTimeNanos, originLogVerified);
+        writeHeader(writer);
         proposedRulesVersion = Math.max(proposedRulesVersion, node.getSiteRulesVersion());
         writer.setRulesVersion(proposedRulesVersion);
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {

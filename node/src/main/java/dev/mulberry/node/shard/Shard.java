@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.history.ShardHistory;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 
 /** One replica of a shard, as its {@link ShardService}s see it. Confined to the shard's loop. */
@@ -60,6 +61,11 @@ public interface Shard {
      * entries that this replica proposes log no event. Initially true only if there is no other site.
      */
     void setOriginLogVerified(boolean verified);
+
+    /**
+     * Sets, for this leadership, the function from monotonic time to the nanoseconds since the last contact with {@code site}. Each entry carries its result.
+     */
+    void setSilenceSource(int site, LongUnaryOperator source);
 
     /** Returns the size of the commands that this leader has proposed and not yet applied. */
     long getUnappliedBytes();

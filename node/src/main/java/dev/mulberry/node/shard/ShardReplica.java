@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -284,6 +285,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void setOriginLogVerified(boolean verified) {
         proposer.setOriginLogVerified(verified);
+    }
+
+    @Override
+    public void setSilenceSource(int site, LongUnaryOperator source) {
+        proposer.setSilenceSource(site, source);
     }
 
     @Override

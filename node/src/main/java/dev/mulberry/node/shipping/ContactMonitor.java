@@ -32,6 +32,7 @@ final class ContactMonitor {
         thirdSite = links.getThirdSiteLink(site);
         fenceVoteCounter = shard.getNodeContext().getCounters().getCounter("shipping_fence_votes");
         activeNanos = nowNanos;
+        shard.setSilenceSource(site, this::measureSilenceNanos);
     }
 
     SiteLinkStatus.Route getRoute(long nowNanos) {
@@ -50,6 +51,7 @@ final class ContactMonitor {
     }
 
     void proposeChanges(long nowNanos) {
+        proposeSuspensionScan(nowNanos);
         SiteLinkStatus.Route route = getRoute(nowNanos);
         if (route == SiteLinkStatus.Route.DIRECT && !direct.getView(site).silent()) {
             activeNanos = nowNanos - direct.getSilenceNanos(nowNanos);
@@ -62,6 +64,20 @@ final class ContactMonitor {
         } else {
             reportSilence(nowNanos);
         }
+    }
+
+    /** Any entry carries the silence, so on an idle shard a command that changes nothing has the postings suspended. */
+    private void proposeSuspensionScan(long nowNanos) {
+        ShardEngine engine = shard.getEngine();
+        if (engine.isSuspensionScanDue(site, measureSilenceNanos(nowNanos)) && shard.canStamp()) {
+            proposeCommand(commands.writeConfirmation(0));
+        }
+    }
+
+    private long measureSilenceNanos(long nowNanos) {
+        ContactTime contactTime = direct.getContactTime();
+        contactTime.advanceToIndex(shard.getEngine().getLastIndex(site));
+        return contactTime.getSilenceNanos(nowNanos);
     }
 
     /** A site that returns is reachable only once the backlogs are gone, since a quota request would wait behind them. */

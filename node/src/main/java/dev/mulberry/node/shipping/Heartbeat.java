@@ -13,6 +13,7 @@ import java.util.List;
  * @param echoDelayNanos how long ago the sender received that heartbeat
  * @param sites the sender's view of each site, its own included
  * @param catchUpSpeed the speed of the sender's {@link CatchUpController}
+ * @param thirdSiteSilenceNanos the age of the sender's {@link ContactTime} of the site that is neither end of this link
  */
 record Heartbeat(
         long term,
@@ -22,4 +23,5 @@ record Heartbeat(
         long echoSentNanos,
         long echoDelayNanos,
         List<SiteProgress> sites,
-        float catchUpSpeed) {}
+        float catchUpSpeed,
+        long thirdSiteSilenceNanos) {}

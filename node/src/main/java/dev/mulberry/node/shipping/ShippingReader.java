@@ -1,5 +1,6 @@
 package dev.mulberry.node.shipping;
 
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.codec.EarlyCancelsDecoder;
@@ -46,7 +47,8 @@ final class ShippingReader {
         if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
             batch.wrapAndApplyHeader(buffer, offset, header);
             readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
-        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
+        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID
+                && blockLength >= HeartbeatDecoder.thirdSiteSilenceNanosEncodingOffset()) {
             heartbeat.wrapAndApplyHeader(buffer, offset, header);
             handler.onHeartbeat(source, readHeartbeat());
         } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
@@ -89,7 +91,10 @@ final class ShippingReader {
                 heartbeat.echoSentNanos(),
                 heartbeat.echoDelayNanos(),
                 List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())),
-                heartbeat.catchUpSpeed());
+                heartbeat.catchUpSpeed(),
+                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH
+                        ? Math.clamp(heartbeat.thirdSiteSilenceNanos(), 0, EntryWriter.MAX_SILENCE_NANOS)
+                        : EntryWriter.MAX_SILENCE_NANOS);
     }
 
     private static SiteProgress readView(SiteProgressDecoder view) {

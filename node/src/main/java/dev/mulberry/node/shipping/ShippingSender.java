@@ -86,7 +86,8 @@ final class ShippingSender {
                 .echoSessionId(heartbeat.echoSessionId())
                 .echoSentNanos(heartbeat.echoSentNanos())
                 .echoDelayNanos(heartbeat.echoDelayNanos())
-                .catchUpSpeed(heartbeat.catchUpSpeed());
+                .catchUpSpeed(heartbeat.catchUpSpeed())
+                .thirdSiteSilenceNanos(heartbeat.thirdSiteSilenceNanos());
         writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
         writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
         writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));

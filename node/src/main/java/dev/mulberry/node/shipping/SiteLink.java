@@ -19,6 +19,12 @@ final class SiteLink {
 
     private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A heartbeat with at most this round trip dates from its arrival. A slower one is older by the excess. */
+    private static final long MAX_PROMPT_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ContactTime contactTime;
+    private final ContactTime thirdSiteContactTime;
+    private final int thirdSite;
     private final int site;
     private final long sessionId;
     private @Nullable Heartbeat latest;
@@ -29,7 +35,10 @@ final class SiteLink {
     private long contactNanos;
     private long roundTripNanos;
 
-    SiteLink(int site, long sessionId, long nowNanos) {
+    SiteLink(int site, int thirdSite, List<ContactTime> contactTimesBySite, long sessionId, long nowNanos) {
+        contactTime = contactTimesBySite.get(site);
+        thirdSiteContactTime = contactTimesBySite.get(thirdSite);
+        this.thirdSite = thirdSite;
         this.site = site;
         this.sessionId = sessionId;
         this.contactNanos = nowNanos;
@@ -60,6 +69,9 @@ final class SiteLink {
         latest = heartbeat;
         leaderNodeId = nodeId;
         receivedNanos = nowNanos;
+        if (hasAnswered() && heartbeat.echoSentNanos() <= lastSentNanos) {
+            addContactSamples(heartbeat, nowNanos);
+        }
         if (hasAnswered()
                 && heartbeat.echoSentNanos() > lastEchoedNanos
                 && heartbeat.echoSentNanos() <= lastSentNanos) {
@@ -70,10 +82,28 @@ final class SiteLink {
         }
     }
 
+    /** The echo bounds, on this node's clock, when the heartbeat was sent. A site that cannot log events may hold unlogged cancels. */
+    private void addContactSamples(Heartbeat heartbeat, long nowNanos) {
+        long earliestSentNanos = Math.min(nowNanos, heartbeat.echoSentNanos() + heartbeat.echoDelayNanos());
+        if (!getView(site).silent()) {
+            contactTime.addSample(
+                    getView(site).log().committedIndex(),
+                    Math.min(nowNanos, earliestSentNanos + MAX_PROMPT_ROUND_TRIP_NANOS));
+        }
+        // Without a strict lower bound, two sites would advance each other's contact time of a silent third.
+        thirdSiteContactTime.addSample(
+                getView(thirdSite).log().committedIndex(), earliestSentNanos - heartbeat.thirdSiteSilenceNanos());
+    }
+
+    ContactTime getContactTime() {
+        return contactTime;
+    }
+
     Heartbeat createHeartbeat(long term, List<SiteProgress> views, float catchUpSpeed, long nowNanos) {
         lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
+        long thirdSiteSilenceNanos = thirdSiteContactTime.getSilenceNanos(nowNanos);
         return latest == null
-                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed)
+                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos)
                 : new Heartbeat(
                         term,
                         sessionId,
@@ -82,7 +112,8 @@ final class SiteLink {
                         latest.sentNanos(),
                         nowNanos - receivedNanos,
                         views,
-                        catchUpSpeed);
+                        catchUpSpeed,
+                        thirdSiteSilenceNanos);
     }
 
     int getSite() {

@@ -1,14 +1,21 @@
 package dev.mulberry.node.shipping;
 
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A leader's links to the other two sites. */
 record SiteLinkPair(SiteLink first, SiteLink second) {
     static SiteLinkPair createLinks(int localSite, long sessionId, long nowNanos) {
+        int firstSite = Sites.getFirstPeer(localSite);
+        int secondSite = Sites.getSecondPeer(localSite);
+        List<ContactTime> contactTimes = Stream.generate(() -> new ContactTime(nowNanos))
+                .limit(NodeId.MAX_SITE_COUNT)
+                .toList();
         return new SiteLinkPair(
-                new SiteLink((localSite + 1) % NodeId.MAX_SITE_COUNT, sessionId, nowNanos),
-                new SiteLink((localSite + 2) % NodeId.MAX_SITE_COUNT, sessionId, nowNanos));
+                new SiteLink(firstSite, secondSite, contactTimes, sessionId, nowNanos),
+                new SiteLink(secondSite, firstSite, contactTimes, sessionId, nowNanos));
     }
 
     List<SiteLink> toList() {

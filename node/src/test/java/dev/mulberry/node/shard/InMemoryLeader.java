@@ -12,6 +12,7 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.function.LongUnaryOperator;
 
 /** The base of fakes that host a shard service: a leader with a real three-site engine and a history in memory. */
 public abstract class InMemoryLeader implements Shard, EngineListener {
@@ -36,6 +37,9 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
             throw new UncheckedIOException(exception);
         }
     }
+
+    @Override
+    public void setSilenceSource(int site, LongUnaryOperator source) {}
 
     @Override
     public final ShardEngine getEngine() {

@@ -30,6 +30,7 @@ public final class Checkers {
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
     private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
+    private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -87,6 +88,7 @@ public final class Checkers {
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
         matchingChecker.recordRequest(tracked);
+        deadlineChecker.recordRequest(tracked);
     }
 
     private final class ReplicaObserver implements ShardService {
@@ -136,6 +138,10 @@ public final class Checkers {
 
         @Override
         public long poll(long nowNanos) {
+            if (shard.isLeader()) {
+                deadlineChecker.recordWallReading(
+                        shard.getLoopContext().getTimeSource().getWallNanos(), scheduler.getWallNanos());
+            }
             return Loop.NO_DEADLINE;
         }
 
@@ -146,6 +152,11 @@ public final class Checkers {
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             escrowChecker.checkCommit(committed);
+            deadlineChecker.checkCommit(
+                    committed,
+                    shard.getEngine().getRulesVersion(),
+                    shard.getEngine()::getLastIndex,
+                    scheduler.getWallNanos());
             answerChecker.checkCommit(committed);
             stoppedPostingChecker.checkCommit(getViewKey(), committed);
             withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine());
