@@ -74,6 +74,11 @@ final class ImportQueue {
         return isDiverged;
     }
 
+    /** Returns whether the queue has ample room for the events that would close a gap. */
+    boolean isBelowHalfCapacity() {
+        return sizeBytes < capacityBytes / 2;
+    }
+
     void discardBatchesAfterGap() {
         while (hasGap()) {
             releaseBatch(batchesAfterGap.remove());

@@ -24,6 +24,9 @@ final class OriginSubscription {
 
     private static final long MISSED_HEARTBEAT_NANOS = LeaderSession.HEARTBEAT_INTERVAL_NANOS * 5 / 4;
 
+    /** Exceeds the time in which a restart repairs a lost page. */
+    private static final long SLOW_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int MAX_BACKOFF_SHIFT = 2;
     private static final int MAX_WINDOW_GROWTH = 16;
     private static final int QUEUE_BYTES_PER_EVENT = 64;
@@ -44,6 +47,12 @@ final class OriginSubscription {
     private long checkedReceivedIndex;
     private long progressNanos;
     private int backoffShift;
+
+    /** Whether the backlog comes through the third site, because the direct link has fallen behind that site's. */
+    private boolean isDirectSlow;
+
+    /** When {@link #isDirectSlow} last seemed right. */
+    private long sourceConfirmedNanos;
 
     OriginSubscription(Shard shard, SiteLinkPair links, int origin) {
         this.shard = shard;
@@ -98,6 +107,7 @@ final class OriginSubscription {
             backoffShift = 0;
             progressNanos = nowNanos;
         }
+        compareSources(hasProgressed, nowNanos);
         SiteLink bestSource = chooseSource(hasProgressed, nowNanos);
         boolean isNewSource = bestSource.getSite() != source.getSite();
         if (isNewSource || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
@@ -165,9 +175,35 @@ final class OriginSubscription {
         boolean isOriginRetired = origin == direct.getSite() && engine.isRetired(origin, engine.getIncarnation(origin));
         boolean isDirectUnusable = isOriginRetired
                 || (isDirectStalled && isRelayAhead)
+                || isDirectSlow
                 || direct.isTimedOut(nowNanos)
                 || direct.isRetired(engine);
         return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;
+    }
+
+    /**
+     * The third site imports a backlog in step with this one, so a slow link would delay both. The relay is preferred once it has
+     * stayed ahead for a while, and until the backlog ends or the relay has stayed idle for as long.
+     */
+    private void compareSources(boolean hasProgressed, long nowNanos) {
+        SiteLink direct = links.getLink(origin);
+        long relayIndex = getRelayProgress().committedIndex();
+        boolean hasDirectBacklog = isBehind(direct.getView(origin).log());
+        boolean isSourceLagging = isDirectSlow ? !hasProgressed : relayIndex > queue.getReceivedIndex();
+        if (!hasDirectBacklog || !isSourceLagging) {
+            isDirectSlow &= hasDirectBacklog;
+            sourceConfirmedNanos = nowNanos;
+        } else if (nowNanos - sourceConfirmedNanos >= SLOW_SOURCE_TIMEOUT_NANOS) {
+            isDirectSlow = !isDirectSlow;
+            sourceConfirmedNanos = nowNanos;
+        }
+    }
+
+    /** Returns the third site's copy of the log, as of its latest heartbeat. */
+    LogProgress getRelayProgress() {
+        return links.getThirdSiteLink(links.getLink(origin).getSite())
+                .getView(origin)
+                .log();
     }
 
     private boolean isBehind(LogProgress otherCopy) {
@@ -180,7 +216,12 @@ final class OriginSubscription {
     }
 
     private void restartStream(long nowNanos) {
-        queue.discardBatchesAfterGap();
+        // Recent events overtake the end of a backlog. Fetching them again would take the bandwidth that drains it.
+        if (!hasBacklog()
+                || !queue.isBelowHalfCapacity()
+                || !links.getLink(origin).isConnected(shard.getEngine(), nowNanos)) {
+            queue.discardBatchesAfterGap();
+        }
         streamId++;
         progressNanos = nowNanos;
         restartCounter.increment();

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * Sends one origin log to one other site, as far as that site's latest request allows. Recent events come from the
  * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk connection.
  * A replacement site needs the log from its first event, so it is served from the archive as well.
+ *
+ * <p>The receiver cannot tell a lost page from one that waits on a slow link. So when it restarts a backlog, only a <em>probe</em> of one
+ * event is sent again. That arrives after the earlier pages, which are therefore lost only if the receiver then holds the probe and nothing more.
  */
 final class OutboundStream {
     /** Shorter than the time after which the receiver restarts a silent stream. */
@@ -34,6 +37,14 @@ final class OutboundStream {
     private int streamId;
     private long nextIndex = 1;
     private long limitIndex;
+    private long lastBulkIndex;
+
+    /** The index of the probe that the receiver does not hold yet, or 0. */
+    private long probeIndex;
+
+    /** Where the stream continues if the probe shows no loss. */
+    private long resumeIndex;
+
     private boolean isReading;
     private long missingIndex;
     private long readStartNanos;
@@ -54,9 +65,20 @@ final class OutboundStream {
     void applyRequest(LogProgress request, boolean isNewSession) {
         long firstMissingIndex = Math.max(1, request.receivedIndex() + 1);
         boolean isRestart = isNewSession || request.streamId() != streamId;
+        if (isNewSession) {
+            lastBulkIndex = 0;
+            probeIndex = 0;
+        } else if (probeIndex != 0 && request.receivedIndex() >= probeIndex) {
+            nextIndex = request.receivedIndex() > probeIndex ? resumeIndex : firstMissingIndex;
+            probeIndex = 0;
+        }
+        if (isRestart) {
+            resumeIndex = probeIndex == 0 ? nextIndex : resumeIndex;
+            probeIndex = firstMissingIndex < Math.min(lastBulkIndex, resumeIndex - 1) ? firstMissingIndex : 0;
+        }
         nextIndex = isRestart ? firstMissingIndex : Math.max(nextIndex, firstMissingIndex);
         streamId = request.streamId();
-        limitIndex = request.limitIndex();
+        limitIndex = probeIndex == 0 ? request.limitIndex() : Math.min(request.limitIndex(), probeIndex);
     }
 
     /** Sends nothing more until the next request. */
@@ -146,6 +168,9 @@ final class OutboundStream {
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
         int sentCount = sender.sendBatch(isBacklog ? Address.toBulk(destination) : destination, isUrgent);
         nextIndex += sentCount;
+        if (isBacklog) {
+            lastBulkIndex = Math.max(lastBulkIndex, nextIndex - 1);
+        }
         long pauseNanos = isBacklog ? computePauseNanos(lastTimestamp - firstTimestamp) : 0;
         pausedUntilNanos = pauseNanos > 0 ? getNowNanos() - readNanos + pauseNanos : 0;
         if (sentCount == 0) {

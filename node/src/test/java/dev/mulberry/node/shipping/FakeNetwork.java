@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.Transport;
+import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Links of 35 ms between three sites, which can be cut in each direction and made to lose, repeat and reorder. */
@@ -18,9 +25,37 @@ final class FakeNetwork implements Transport {
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Message(long dueNanos, long sequence, int source, int destination, byte[] bytes) {}
 
+    /** One direction of a link, whose live and bulk connections share its bandwidth equally. */
+    private static final class LimitedLink {
+        final List<ArrayDeque<Message>> connections = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+        final double[] sentBytes = new double[2];
+        final long bytesPerSecond;
+
+        LimitedLink(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+
+        void transmitForOneMillisecond(Consumer<Message> receiver, long nowNanos) {
+            int[] active = IntStream.range(0, 2)
+                    .filter(index -> !connections.get(index).isEmpty()
+                            && connections.get(index).element().dueNanos() <= nowNanos)
+                    .toArray();
+            for (int index : active) {
+                ArrayDeque<Message> queue = connections.get(index);
+                sentBytes[index] += bytesPerSecond / 1000.0 / active.length;
+                while (!queue.isEmpty() && sentBytes[index] >= queue.element().bytes().length) {
+                    sentBytes[index] -= queue.element().bytes().length;
+                    receiver.accept(queue.remove());
+                }
+            }
+        }
+    }
+
     private final PriorityQueue<Message> messages =
             new PriorityQueue<>(Comparator.comparingLong(Message::dueNanos).thenComparingLong(Message::sequence));
     private final boolean[][] isCut = new boolean[3][3];
+    private final boolean[][] dropsHeartbeats = new boolean[3][3];
+    private final Map<Integer, LimitedLink> limitedLinks = new TreeMap<>();
     private final TimeSource timeSource;
     private final RandomGenerator random;
     private Consumer<Message> observer = _ -> {};
@@ -38,6 +73,8 @@ final class FakeNetwork implements Transport {
         assertThat(length).isLessThanOrEqualTo(MAX_MESSAGE_BYTES);
         if (isCut[Address.getSite(source)][Address.getSite(destination)]
                 || (Address.isBulk(destination) && Address.getSite(destination) == siteWithoutBulkConnection)
+                || (dropsHeartbeats[Address.getSite(source)][Address.getSite(destination)]
+                        && MessageHeaders.getTemplateId(buffer, offset) == HeartbeatDecoder.TEMPLATE_ID)
                 || drawFault()) {
             return true;
         }
@@ -47,13 +84,16 @@ final class FakeNetwork implements Transport {
             long delayNanos = TimeUnit.MILLISECONDS.toNanos(35 + (drawFault() ? random.nextInt(300) : 0));
             Message message = new Message(
                     timeSource.getMonotonicNanos() + delayNanos, messageCount++, source, destination, bytes);
-            messages.add(message);
+            LimitedLink link = limitedLinks.get(3 * Address.getSite(source) + Address.getSite(destination));
+            (link == null ? messages : link.connections.get(Address.isBulk(destination) ? 1 : 0)).add(message);
             observer.accept(message);
         } while (drawFault());
         return true;
     }
 
+    /** Must be called once per millisecond. */
     void deliverDueMessages(Consumer<Message> receiver) {
+        limitedLinks.values().forEach(link -> link.transmitForOneMillisecond(receiver, timeSource.getMonotonicNanos()));
         while (!messages.isEmpty() && messages.element().dueNanos() <= timeSource.getMonotonicNanos()) {
             receiver.accept(messages.remove());
         }
@@ -69,6 +109,14 @@ final class FakeNetwork implements Transport {
 
     void cutDirection(int fromSite, int toSite) {
         isCut[fromSite][toSite] = true;
+    }
+
+    void limitBandwidth(int fromSite, int toSite, long bytesPerSecond) {
+        limitedLinks.put(3 * fromSite + toSite, new LimitedLink(bytesPerSecond));
+    }
+
+    void dropHeartbeats(int fromSite, int toSite) {
+        dropsHeartbeats[fromSite][toSite] = true;
     }
 
     void cutBulkConnectionTo(int site) {
