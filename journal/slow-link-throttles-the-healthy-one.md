@@ -7,7 +7,8 @@
 **Cause.** Site b imports a backlog in step with c, and c used the relay only when heartbeats stopped.
 
 **Fix.** A site fetches a backlog through the third site once that site has been ahead for 2 s. It returns to the direct link when the backlog ends, or the relay is idle for 2 s.
-Letting b run ahead instead would stop c from confirming b's fills.
+Letting b run ahead instead would stop c from confirming b's fills. The first version also switched when the third site had no backlog. A returning site
+then fetched each log the long way, which an archive test exposed.
 
 **Test.** `SlowLinkTest.oneSlowLinkDoesNotDelayTheBacklogAtEitherSite`.
 

@@ -114,6 +114,13 @@ final class OriginImporter {
             pending.proposeCommand();
             return true;
         }
+        // The third site's commands end only where this one's may, and its later events depend on them.
+        long relayIndex = subscription.getRelayProgress().committedIndex();
+        if (relayIndex > getProposedIndex() && relayIndex <= pending.getLastIndex()) {
+            pending.proposeThrough(relayIndex);
+            isInsideMatch = pending.getSizeBytes() > 0;
+            return true;
+        }
         return batch != null && consumeEvents(batch, nowNanos);
     }
 

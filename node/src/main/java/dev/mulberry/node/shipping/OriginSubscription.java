@@ -187,9 +187,13 @@ final class OriginSubscription {
      */
     private void compareSources(boolean hasProgressed, long nowNanos) {
         SiteLink direct = links.getLink(origin);
-        long relayIndex = getRelayProgress().committedIndex();
+        LogProgress relayCopy = getRelayProgress();
+        boolean isRelayWaiting = relayCopy.committedIndex() > queue.getReceivedIndex()
+                && LogProgress.isBacklog(
+                        relayCopy.committedTimestamp(),
+                        direct.getView(origin).log().committedTimestamp());
         boolean hasDirectBacklog = isBehind(direct.getView(origin).log());
-        boolean isSourceLagging = isDirectSlow ? !hasProgressed : relayIndex > queue.getReceivedIndex();
+        boolean isSourceLagging = isDirectSlow ? !hasProgressed : isRelayWaiting;
         if (!hasDirectBacklog || !isSourceLagging) {
             isDirectSlow &= hasDirectBacklog;
             sourceConfirmedNanos = nowNanos;

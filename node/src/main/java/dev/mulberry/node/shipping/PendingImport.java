@@ -1,7 +1,9 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.storage.RunningHash;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -65,10 +67,37 @@ final class PendingImport {
     }
 
     void proposeCommand() {
+        proposePrefix(lastIndex, lastHash, sizeBytes);
+    }
+
+    /** Proposes the events up to {@code endIndex}, which must be one of them, and keeps the rest. */
+    void proposeThrough(long endIndex) {
+        long hash = proposedHash;
+        int offset = 0;
+        for (long index = proposedIndex; index < endIndex; index++) {
+            int length = EventCodec.readLength(events, offset);
+            hash = RunningHash.extend(hash, events, offset, length);
+            offset += length;
+        }
+        proposePrefix(endIndex, hash, offset);
+        events.putBytes(0, events, offset, sizeBytes);
+    }
+
+    private void proposePrefix(long endIndex, long endHash, int prefixBytes) {
         int length = commands.writeImport(
-                origin, sourceSite, sourceIncarnation, proposedIndex + 1, proposedHash, lastHash, events, 0, sizeBytes);
+                origin,
+                sourceSite,
+                sourceIncarnation,
+                proposedIndex + 1,
+                proposedHash,
+                endHash,
+                events,
+                0,
+                prefixBytes);
         shard.propose(commands.getBuffer(), 0, length);
-        proposedEventCounter.add(lastIndex - proposedIndex);
-        resetTo(lastIndex, lastHash);
+        proposedEventCounter.add(endIndex - proposedIndex);
+        proposedIndex = endIndex;
+        proposedHash = endHash;
+        sizeBytes -= prefixBytes;
     }
 }
