@@ -6,8 +6,8 @@
 command and it succeeded, which lost 412,000 accepted fills.
 
 **Cause.** The first start deleted the segments after the damage and kept the flag only in memory, so the second saw a short but intact
-log. The same held for a damaged snapshot, and for an empty disk that restarted while it caught up. A missing or truncated newest
-file, or a missing `wal/` beside snapshots, was not noticed at all.
+log. The same held for a damaged snapshot, and for an empty disk that restarted while it caught up. A newest
+file that was missing, truncated or zeroed at its start, or a missing `wal/` beside snapshots, was not noticed at all.
 
 **Fix.** `wal/manifest` records the number and size of the files, and any damage before a file is moved. Files after the damage go to
 `quarantine/`. Each affected group then gets a loss record in the log, and a replica counts as recovered only once the record that ends

@@ -20,6 +20,8 @@
     <set name="AcknowledgementFlags" encodingType="uint8">
       <choice name="caughtUp" description="The sender has recovered and has little left to apply">0</choice>
       <choice name="preferNotToLead">1</choice>
+      <choice name="diskSpaceLow">2</choice>
+      <choice name="diskSpaceCritical">3</choice>
     </set>
     <set name="VoteFlags" encodingType="uint8">
       <choice name="preVote" description="Asks whether a vote in term + 1 would be granted">0</choice>

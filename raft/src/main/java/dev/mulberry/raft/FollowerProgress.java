@@ -33,6 +33,7 @@ final class FollowerProgress {
 
     private boolean caughtUp;
     private boolean preferNotToLead;
+    private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
 
     FollowerProgress(ReplicaState state, int nodeId, long sentIndex) {
         this.state = state;
@@ -56,6 +57,10 @@ final class FollowerProgress {
 
     long getWindowIndex() {
         return windowIndex;
+    }
+
+    DiskSpace getDiskSpace() {
+        return diskSpace;
     }
 
     boolean isResponsive() {
@@ -91,6 +96,11 @@ final class FollowerProgress {
         unansweredHeartbeatCount = 0;
         caughtUp = acknowledgement.flags().caughtUp();
         preferNotToLead = acknowledgement.flags().preferNotToLead();
+        if (acknowledgement.flags().diskSpaceCritical()) {
+            diskSpace = DiskSpace.CRITICAL;
+        } else {
+            diskSpace = acknowledgement.flags().diskSpaceLow() ? DiskSpace.LOW : DiskSpace.SUFFICIENT;
+        }
         matchIndex = Math.max(matchIndex, acknowledgement.durableIndex());
         windowIndex = Math.max(windowIndex, matchIndex);
         if (acknowledgement.receivedIndex() >= sentIndex) {

@@ -129,6 +129,20 @@ final class Leader implements Role {
         return index;
     }
 
+    /** Returns whether this leader can reach a majority only with a follower that has {@code space} or less. */
+    boolean needsFollowerWithAtMost(DiskSpace space) {
+        int ampleCount = 1;
+        boolean hasShortFollower = false;
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && follower.isResponsive()) {
+                boolean isShort = follower.getDiskSpace().compareTo(space) >= 0;
+                hasShortFollower |= isShort;
+                ampleCount += isShort ? 0 : 1;
+            }
+        }
+        return hasShortFollower && ampleCount < log.getConfiguration().getMajorityCount();
+    }
+
     void propose(DirectBuffer command, int offset, int length) {
         if (transfer == null) {
             log.appendCommand(term, command, offset, length);

@@ -56,6 +56,8 @@ final class Outbox {
                 .flags()
                 .clear()
                 .caughtUp(state.isCaughtUp())
+                .diskSpaceLow(state.diskSpace == DiskSpace.LOW)
+                .diskSpaceCritical(state.diskSpace == DiskSpace.CRITICAL)
                 .preferNotToLead(state.preferNotToLead);
         sendMessage(nodeId, acknowledgement.limit());
     }

@@ -143,6 +143,18 @@ public final class RaftGroup {
         state.preferNotToLead = preferNotToLead;
     }
 
+    public void setDiskSpace(DiskSpace diskSpace) {
+        state.diskSpace = diskSpace;
+    }
+
+    /** Returns the most space that a leader's majority can have on each of its followers. Without the lead it is sufficient. */
+    public DiskSpace getFollowerDiskSpace() {
+        if (!(state.getRole() instanceof Leader leader) || !leader.needsFollowerWithAtMost(DiskSpace.LOW)) {
+            return DiskSpace.SUFFICIENT;
+        }
+        return leader.needsFollowerWithAtMost(DiskSpace.CRITICAL) ? DiskSpace.CRITICAL : DiskSpace.LOW;
+    }
+
     /** Applies about {@code maxBytes} of committed entries, and returns whether more remain. */
     public boolean applyEntries(int maxBytes) {
         state.log.applyBatch(state.host, maxBytes);

@@ -23,6 +23,7 @@ final class ReplicaState {
     long nowNanos;
 
     boolean preferNotToLead;
+    DiskSpace diskSpace = DiskSpace.SUFFICIENT;
     private Role role;
 
     ReplicaState(int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {

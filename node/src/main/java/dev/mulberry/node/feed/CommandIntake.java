@@ -50,7 +50,7 @@ final class CommandIntake {
                 memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);
 
         if (refusable
-                ? shard.getNodeContext().isDiskNearlyFull()
+                ? shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())
                 : !diskReserve.admitCommand(command.accountId(), commandBytes)) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
         } else if (memoryVerdict == Verdict.ACCOUNT_AT_LIMIT) {

@@ -233,6 +233,11 @@ public final class ReplicaHost implements Loop {
         pipeline.onDurable(position);
     }
 
+    private void exchangeDiskSpace(Replica replica) {
+        replica.getRaftGroup().setDiskSpace(node.getDiskSpace());
+        node.setFollowerDiskSpace(replica.getGroup(), replica.getRaftGroup().getFollowerDiskSpace());
+    }
+
     private void runMaintenance(long nowNanos) {
         nextMaintenanceNanos = Loop.computeNextTick(nowNanos, MAINTENANCE_INTERVAL_NANOS);
         boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
@@ -247,6 +252,7 @@ public final class ReplicaHost implements Loop {
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
         for (int index = 0; index < replicas.size(); index++) {
             replicas.get(index).runMaintenance(nodeHealthy && index >= drainedReplicaCount);
+            exchangeDiskSpace(replicas.get(index));
             if (index % STATUS_TICK_COUNT == statusPhase) {
                 replicas.get(index).publishStatus();
             }

@@ -4,10 +4,13 @@ import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
+import dev.mulberry.raft.DiskSpace;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 
 /** What all loops of one node share. Thread-safe. */
@@ -32,6 +35,9 @@ public final class NodeContext {
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
     private volatile boolean importPaused;
+    private final AtomicReferenceArray<DiskSpace> followerDiskSpaceByGroup =
+            new AtomicReferenceArray<>(Collections.nCopies(Topology.CONTROL_GROUP + 1, DiskSpace.SUFFICIENT)
+                    .toArray(DiskSpace[]::new));
     private volatile long catchUpEndNanos;
     private volatile boolean draining;
     private volatile boolean warmingUp;
@@ -182,6 +188,27 @@ public final class NodeContext {
 
     public void setImportPaused(boolean importPaused) {
         this.importPaused = importPaused;
+    }
+
+    /** Like {@link #isDiskNearlyFull()}, but also if that holds for a follower without which this leader cannot commit. */
+    public boolean isShardDiskNearlyFull(int shardId) {
+        return diskNearlyFull || followerDiskSpaceByGroup.get(shardId) != DiskSpace.SUFFICIENT;
+    }
+
+    /** Like {@link #isImportPaused()}, but also if that holds for a follower without which this leader cannot commit. */
+    public boolean isShardImportPaused(int shardId) {
+        return importPaused || followerDiskSpaceByGroup.get(shardId) == DiskSpace.CRITICAL;
+    }
+
+    public DiskSpace getDiskSpace() {
+        if (importPaused) {
+            return DiskSpace.CRITICAL;
+        }
+        return diskNearlyFull ? DiskSpace.LOW : DiskSpace.SUFFICIENT;
+    }
+
+    public void setFollowerDiskSpace(int group, DiskSpace diskSpace) {
+        followerDiskSpaceByGroup.set(group, diskSpace);
     }
 
     /** Returns whether the node replicates already, but should not lead until its code is compiled. */

@@ -219,11 +219,13 @@ final class LeaderSession {
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
                         && node.getClockGuard().hasReference()
-                        && !node.isImportPaused(),
+                        && !node.isShardImportPaused(shard.getShardId()),
                 engine.isReachable(site),
                 isRemote
                         ? getPeer(site).contact.isSilent(nowNanos)
-                        : !(rollbackCheck.hasPassed() && shard.canStamp() && !node.isImportPaused()),
+                        : !(rollbackCheck.hasPassed()
+                                && shard.canStamp()
+                                && !node.isShardImportPaused(shard.getShardId())),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 

@@ -2,14 +2,17 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.Post;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
 class StorageFaultScenarioTest extends Scenario {
@@ -86,13 +89,26 @@ class StorageFaultScenarioTest extends Scenario {
         assertThat(simulation.getNodes("a")).allMatch(SimulatedNode::isRunning);
         assertThat(getEngine("b").getConfirmedIndex(1)).isGreaterThanOrEqualTo(lastIndex);
         assertThat(listProblems()).anyMatch(problem -> problem.startsWith("a1: its disk has no space"));
-        simulation.awaitAnswer(dealer.cancel(posting));
-        assertThat(getEngine("a")
-                        .isFillable(
-                                posting.getAccountId(),
-                                posting.getRequest().requestId(),
-                                getInstrument().id()))
-                .isFalse();
+        assertCancelStopsPosting(dealer, posting);
+    }
+
+    @Test
+    @ExpectedToFail("imports check only the leader's disk")
+    void leaderWithFreeSpaceKeepsTheReserveOfTheFollowersThatItNeeds() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        var posting = postOffer(dealer, 300_000);
+        for (SimulatedNode node : List.of(getNode("a2"), getNode("a3"))) {
+            node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (64 << 10));
+        }
+        runForMillis(1000);
+
+        fillOrders(connectTrader("b"), 300);
+
+        assertThat(simulation.getNodes("a")).allMatch(SimulatedNode::isRunning);
+        assertThat(simulation.awaitOutcome(connectTrader("a").buy(1)).getReason())
+                .hasToString("DISK_FULL");
+        assertCancelStopsPosting(dealer, posting);
     }
 
     @Test
@@ -115,6 +131,16 @@ class StorageFaultScenarioTest extends Scenario {
 
         getNode("a1").kill();
         getNode("a1").getDisk().setContents(path, contents);
+    }
+
+    private void assertCancelStopsPosting(SimulatedClient dealer, TrackedRequest<Post> posting) {
+        simulation.awaitAnswer(dealer.cancel(posting));
+        assertThat(getEngine("a")
+                        .isFillable(
+                                posting.getAccountId(),
+                                posting.getRequest().requestId(),
+                                getInstrument().id()))
+                .isFalse();
     }
 
     private static List<String> listSegments(SimulatedNode node) {

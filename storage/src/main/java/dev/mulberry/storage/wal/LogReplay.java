@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class LogReplay {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogReplay.class);
 
+    /** A file that starts with this many zeros is unused. Fewer may be a lost block of a segment. */
+    private static final int UNUSED_CHECK_BYTES = 1 << 20;
+
     /** A file and the newest intact header found in it. */
     private record Segment(String path, BatchHeader header) {}
 
@@ -98,16 +101,15 @@ final class LogReplay {
     }
 
     private void identifyFile(String path) throws IOException {
-        byte[] start = readFile(path, BatchHeader.SIZE_BYTES);
-        if (Arrays.equals(start, new byte[BatchHeader.SIZE_BYTES])) {
-            files.addExistingFile(path, SegmentFiles.UNUSED);
-            return;
-        }
+        byte[] start = readFile(path, UNUSED_CHECK_BYTES);
+        int nonZeroOffset = Arrays.mismatch(start, new byte[start.length]);
         BatchHeader header = BatchHeader.decode(start, 0, start.length);
-        if (header == null) {
+        if (header == null && nonZeroOffset >= 0) {
             header = findNewestHeader(readFile(path, Integer.MAX_VALUE), 0);
         }
-        if (start.length == 0) {
+        if (header == null && (nonZeroOffset < 0 ? start.length : nonZeroOffset) >= BatchHeader.SIZE_BYTES) {
+            files.addExistingFile(path, SegmentFiles.UNUSED);
+        } else if (start.length == 0) {
             // The process ended between the creation of this file and its first write.
             obsoletePaths.add(path);
         } else if (header == null) {

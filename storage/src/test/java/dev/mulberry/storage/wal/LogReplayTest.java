@@ -84,6 +84,20 @@ class LogReplayTest {
     }
 
     @Test
+    void newestSegmentWithAZeroedFirstBlockIsReported() throws IOException {
+        LogFixture run = new LogFixture(disk);
+        run.commitRecords(0, 8);
+        String path = commitAndFindPath(run, 50);
+        run.commitRecords(0, 5);
+        byte[] contents = disk.getContents(path);
+        Arrays.fill(contents, 0, BLOCK_BYTES, (byte) 0);
+        disk.setContents(path, contents);
+
+        assertThat(new LogFixture(disk).log.wasDamaged()).isTrue();
+        assertThat(new LogFixture(disk).log.wasDamaged()).as("second start").isTrue();
+    }
+
+    @Test
     void batchesBehindAZeroedBlockNeverReturn() throws IOException {
         LogFixture run = new LogFixture(disk);
         String path = commitAndFindPath(run, 50);
