@@ -7,9 +7,11 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quickfix.field.MsgType;
@@ -19,9 +21,16 @@ final class InstrumentLookups {
     /** Bounds how long a lookup that the message can do without delays it, and the cancels behind it. */
     private static final int OPTIONAL_LOOKUP_TIMEOUT_MILLIS = 500;
 
+    /** How long a cancel waits for the lookups of earlier messages. The client library can relay it to another site. */
+    private static final int MAX_CANCEL_DELAY_SECONDS = 2;
+
+    private static final Set<String> CANCEL_TYPES =
+            Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
+
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
     private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
+    private final Queue<CompletableFuture<Boolean>> lookupsWithoutDeadline = new ConcurrentLinkedQueue<>();
 
     InstrumentLookups(GatewayContext context, CompletableFuture<Session> venueSession) {
         this.context = context;
@@ -34,6 +43,12 @@ final class InstrumentLookups {
      */
     CompletableFuture<?> lookUpInstruments(InboundMessage message) {
         String type = message.getType();
+        if (CANCEL_TYPES.contains(type)) {
+            CompletableFuture<Boolean> lookup;
+            while ((lookup = lookupsWithoutDeadline.poll()) != null) {
+                var _ = lookup.completeOnTimeout(false, MAX_CANCEL_DELAY_SECONDS, TimeUnit.SECONDS);
+            }
+        }
         if (type.equals(MsgType.ORDER_CANCEL_REQUEST)) {
             return venueSession;
         }
@@ -44,10 +59,24 @@ final class InstrumentLookups {
             if (type.equals(MsgType.QUOTE_CANCEL)) {
                 return makeOptional(instruments);
             }
+            CompletableFuture<Void> awaited = instruments.isDone() || CANCEL_TYPES.contains(type)
+                    ? instruments
+                    : makeAbandonable(instruments, message);
             return takesSeveralRequests(type, venue)
-                    ? instruments.thenCompose(
-                            _ -> makeOptional(lookUpAll(symbols, symbol -> lookUpDetails(venue, symbol))))
-                    : instruments;
+                    ? awaited.thenCompose(_ -> makeOptional(lookUpAll(symbols, symbol -> lookUpDetails(venue, symbol))))
+                    : awaited;
+        });
+    }
+
+    /** Returns a future that a later cancel can complete before {@code lookup}. {@code message} is then refused. */
+    private CompletableFuture<Void> makeAbandonable(CompletableFuture<Void> lookup, InboundMessage message) {
+        CompletableFuture<Boolean> answered = lookup.thenApply(_ -> true);
+        lookupsWithoutDeadline.removeIf(CompletableFuture::isDone);
+        lookupsWithoutDeadline.add(answered);
+        return answered.thenAccept(wasAnswered -> {
+            if (!wasAnswered) {
+                message.recordAbandonedLookup();
+            }
         });
     }
 

@@ -163,6 +163,27 @@ class UnintendedTradesTest {
         }
     }
 
+    @Test
+    void aSymbolLookupAtAStoppedSiteDoesNotBlockTheCancelBehindIt() throws Exception {
+        String otherBond = venue.addInstrument();
+        try (FixClient remote = venue.logOn(1, venue.addAccount(AccountRole.DEALER), "")) {
+            remote.sendRequest("D", "11=offer|54=2|40=2|44=100|38=900|" + bond);
+            remote.expectMessage("150=0");
+            venue.awaitOffer(0, bond, "100");
+            venue.getCluster().applyFault(Fault.parse("pause", "b1", ""));
+
+            remote.sendRequest("D", "11=blocked|54=2|40=2|44=100|38=900|" + otherBond);
+            remote.sendRequest("F", "11=cancel|41=offer|54=2|" + bond);
+
+            assertThat(remote.expectMessage("150=8|11=blocked")).contains("|58=UNAVAILABLE");
+            while (countOfferLevels() > 0) {
+                Thread.sleep(50);
+            }
+        } finally {
+            venue.getCluster().applyFault(Fault.parse("resume", "b1", ""));
+        }
+    }
+
     private int countOfferLevels() throws Exception {
         trader.sendMessage("V", "262=book|263=0|264=1|267=1|269=1|146=1|" + bond);
         return Integer.parseInt(getField(trader.expectMessage("35=W"), 268));

@@ -67,6 +67,7 @@ public final class BookFeeds {
         String requestId = message.getText(MDReqID.FIELD);
         try {
             if (!message.getText(SubscriptionRequestType.FIELD).equals(UNSUBSCRIBE)) {
+                message.requireAnsweredLookup();
                 startFeeds(BookRequest.parseRequest(message, directory));
             } else if (!stopFeeds(requestId)) {
                 throw new RequestRefusal(Reason.UNKNOWN_TARGET, "no subscription has this MDReqID");

@@ -46,6 +46,7 @@ public final class InboundMessage extends InboundFields {
     private final int sequence;
     private final Instant arrivalTime;
     private Duration queueDelay = Duration.ZERO;
+    private volatile boolean lookupAbandoned;
 
     private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
         super(message);
@@ -127,6 +128,17 @@ public final class InboundMessage extends InboundFields {
 
     public boolean isPossibleRepeat() {
         return header.isFlagSet(PossDupFlag.FIELD) || header.isFlagSet(PossResend.FIELD);
+    }
+
+    public void recordAbandonedLookup() {
+        lookupAbandoned = true;
+    }
+
+    /** Refuses the message if the venue has not said whether its symbols exist. */
+    public void requireAnsweredLookup() throws RequestRefusal {
+        if (lookupAbandoned) {
+            throw new RequestRefusal(Reason.UNAVAILABLE, "the venue did not answer the lookup of Symbol");
+        }
     }
 
     /** Records the end of the message's wait in the gateway, as behind a sequence gap. */

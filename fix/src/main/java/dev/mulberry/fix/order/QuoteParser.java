@@ -67,6 +67,7 @@ final class QuoteParser {
     static List<Terms> parseSides(
             InboundMessage message, InboundFields quoteSet, InboundFields entry, InstrumentDirectory directory)
             throws RequestRefusal {
+        message.requireAnsweredLookup();
         Instrument instrument = entry.parseInstrument(directory);
         message.requireFresh(VenueRequests.MAX_RESEND_AGE);
         message.requireValue(QuoteType.FIELD, "QuoteType must be 1 (tradeable)", "", "1");

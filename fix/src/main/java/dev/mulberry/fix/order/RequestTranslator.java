@@ -240,6 +240,7 @@ final class RequestTranslator {
                 "the request type must be 1 (one security) or 7 (all orders)",
                 Answers.ONE_SECURITY,
                 Answers.ALL_ORDERS);
+        message.requireAnsweredLookup();
         message.requireValue(Side.FIELD, "a mass request cannot be limited to one Side", "");
         return message.getText(typeTag).equals(Answers.ALL_ORDERS) ? null : message.parseInstrument(directory);
     }

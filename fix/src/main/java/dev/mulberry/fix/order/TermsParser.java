@@ -65,6 +65,7 @@ final class TermsParser {
     /** @param postedMinQuantity the minimum of the posting that is replaced, which may exceed the new OrderQty; else 0 */
     static Terms parseTerms(InboundMessage message, InstrumentDirectory directory, long postedMinQuantity)
             throws RequestRefusal {
+        message.requireAnsweredLookup();
         message.requireFresh(VenueRequests.MAX_RESEND_AGE);
         message.requireValue(OrdType.FIELD, "OrdType must be 2 (limit)", "2");
         requireSupportedPriceType(message);
