@@ -93,10 +93,10 @@ final class ReportTranslator {
         }
         // A mass cancel, an operator or another session also acts on orders; the client sees that as unsolicited.
         FixRequest request = orders.findRequest(report.requestId())
-                .filter(found -> found.kind() != Kind.MASS_CANCEL && !venue.wasSettled(found.id()))
+                .filter(found -> found.kind() != Kind.MASS_CANCEL)
                 .orElse(null);
         boolean pending = PENDING_REPORT_TYPES.contains(report.type());
-        if (request != null && isAnsweredCancel(request)) {
+        if (request != null && isAnswered(request)) {
             if (!pending) {
                 translateReport(report, order, null);
             }
@@ -110,10 +110,12 @@ final class ReportTranslator {
         pendingQuotes.onOrderChanged(order.id());
     }
 
-    /** The venue can log a final report for each copy of a resent cancel. Only the first one answers the client's request. */
-    private boolean isAnsweredCancel(FixRequest request) {
-        return (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE)
-                && orders.findOpenRequest(request.id()).isEmpty();
+    /**
+     * The venue can log a final report for each copy of a resent cancel, and again for an amend whose first one was lost with its
+     * site. Only the first one answers the client's request.
+     */
+    private boolean isAnswered(FixRequest request) {
+        return !request.createsOrder() && orders.findOpenRequest(request.id()).isEmpty();
     }
 
     /** Acknowledges a new order, even if its cancel or replace is already pending. */

@@ -42,7 +42,6 @@ final class VenueRequests {
     private final MassCancelRepeats massCancelRepeats;
     private final Set<Long> unacknowledgedIds = new HashSet<>();
     private final Set<Long> resentRequestIds = new HashSet<>();
-    private final Set<Long> settledAmendIds = new HashSet<>();
     private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
     private long lastRequestId;
 
@@ -242,16 +241,8 @@ final class VenueRequests {
     Optional<FixRequest> takeWithdrawnAmend(long cancelId) {
         Optional<FixRequest> amend = Optional.ofNullable(withdrawnAmendIdsByCancelId.remove(cancelId))
                 .flatMap(orders::findOpenRequest);
-        amend.ifPresent(request -> {
-            orders.closeRequest(request.id());
-            settledAmendIds.add(request.id());
-        });
+        amend.ifPresent(request -> orders.closeRequest(request.id()));
         return amend;
-    }
-
-    /** Returns whether {@link #takeWithdrawnAmend} has closed the request, which must not be answered again. */
-    boolean wasSettled(long requestId) {
-        return settledAmendIds.contains(requestId);
     }
 
     /**

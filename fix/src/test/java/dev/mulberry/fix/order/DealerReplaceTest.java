@@ -83,4 +83,16 @@ class DealerReplaceTest {
         session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCELLED);
         session.expectMessages("150=4", "35=9|11=replace|39=4");
     }
+
+    /** The surviving sites hold the start of the reduction but not its end, so they end it again. */
+    @Test
+    void aReplaceWhoseAnswerIsLostWithItsSiteIsNotAnsweredTwice() {
+        session.deliverReport(amend, ReportType.AMEND_PENDING);
+        session.deliverReport(amend, ReportType.AMENDED);
+        session.replaceSite();
+
+        session.deliverReport(amend, ReportType.REJECTED);
+
+        session.expectMessages("150=E|11=replace", "150=5|11=replace");
+    }
 }
