@@ -104,7 +104,7 @@ final class OriginImporter {
 
     /** Proposes at most one command, and returns whether it made progress. */
     boolean proposeNextEvents(long nowNanos) {
-        if (shard.getNodeContext().isImportPaused()) {
+        if (shard.getNodeContext().isShardImportPaused(shard.getShardId())) {
             return false;
         }
         ReceivedBatch batch = queue.peekBatch();

@@ -12,7 +12,6 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
 class StorageFaultScenarioTest extends Scenario {
@@ -93,7 +92,6 @@ class StorageFaultScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("imports check only the leader's disk")
     void leaderWithFreeSpaceKeepsTheReserveOfTheFollowersThatItNeeds() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
