@@ -160,7 +160,7 @@
   <!-- Gateway: sent once to a connection without a subscription, when the node is warm and reaches every shard. -->
   <sbe:message name="NodeReady" id="9" sinceVersion="1"/>
 
-  <!-- Client: limits the SubscribeReports that follows to some shards. Requests for any other shard are rejected. -->
+  <!-- Client: limits the SubscribeReports that follows to some shards. Requests for any other shard are rejected, except cancels, whose only report is an unlogged CANCEL_PENDING. -->
   <sbe:message name="SelectShards" id="15" sinceVersion="1">
     <field name="shardMask" id="1" type="uint64" description="One bit for each shard id"/>
   </sbe:message>
@@ -284,7 +284,7 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32" description="-1 for every instrument"/>
     <field name="ageMillis" id="3" type="int64" sinceVersion="3"
-           description="For a repeat, at most the time since its MassCancelAccepted; otherwise 0"/>
+           description="For a repeat, at most the time since its MassCancelAccepted; -1 if an unanswered copy may have run; otherwise 0"/>
   </sbe:message>
 
   <!--

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -189,7 +190,17 @@ public final class ShardEngine {
         return state.controls().getDisconnectTimeoutAccountIds();
     }
 
-    /** Returns whether an early cancel would stop something: a posting that this site fills, or a waiting order. */
+    /** Returns whether an early cancel would stop its target, now or when this site imports it. */
+    public boolean needsEarlyCancel(int accountId, long targetRequestId, int instrumentId) {
+        return processor.getLifecycle().needsEarlyCancel(accountId, targetRequestId, instrumentId);
+    }
+
+    /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account. */
+    public void visitLiveInstruments(int accountId, IntConsumer consumer) {
+        processor.getLifecycle().visitLiveInstruments(accountId, consumer);
+    }
+
+    /** Returns whether a cancel would stop something: a posting that this site fills, or a waiting order. */
     public boolean isFillable(int accountId, long requestId, int instrumentId) {
         return processor.getLifecycle().isFillable(accountId, requestId, instrumentId);
     }

@@ -1,8 +1,6 @@
 package dev.mulberry.audit.check;
 
-import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
-import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +28,7 @@ final class CancelTimes {
     private final Map<PostingId, Long> timestampsByPosting = new HashMap<>();
     private final Map<Scope, Deque<HistoryEvent>> massCancelsByScope = new HashMap<>();
     private final Map<ScopeAtSite, Queue<HistoryEvent>> uncoveredPostings = new HashMap<>();
-    private final Map<Integer, BookFields> lastImportsBySite = new HashMap<>();
+    private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
 
     CancelTimes(int site, List<HistoryEvent> history, boolean hasUpgrade) {
         for (HistoryEvent event : history) {
@@ -40,7 +38,7 @@ final class CancelTimes {
                     long leadNanos = hasUpgrade && origin != site ? MAX_LEAD_NANOS : 0;
                     recordCancel(PostingId.ofTarget(event), event.timestamp() - leadNanos);
                 }
-                case "IMPORTED" -> lastImportsBySite.put(origin, event.book());
+                case "IMPORTED" -> lastImportsBySite.put(origin, event);
                 case "POSTED" -> {
                     addPosting(event, new Scope(event.accountId(), event.book().instrumentId()));
                     addPosting(event, new Scope(event.accountId(), Protocol.ALL_INSTRUMENTS));
@@ -59,9 +57,11 @@ final class CancelTimes {
     private void addPosting(HistoryEvent posted, Scope scope) {
         int origin = posted.eventId().origin();
         getUncoveredPostings(scope, origin).add(posted);
+        CausalPast causes = new CausalPast(posted, lastImportsBySite.get(origin));
         getMassCancels(scope).stream()
                 .takeWhile(massCancel -> posted.timestamp() - massCancel.timestamp() <= MAX_LEAD_NANOS)
-                .filter(massCancel -> posted.timestamp() < computeLimit(massCancel) && !hasApplied(origin, massCancel))
+                .filter(massCancel ->
+                        posted.timestamp() < computeLimit(massCancel) && !causes.containsEvent(massCancel))
                 .forEach(massCancel -> recordCancel(PostingId.ofRequest(posted), massCancel.timestamp()));
     }
 
@@ -69,13 +69,6 @@ final class CancelTimes {
     private static long computeLimit(HistoryEvent massCancel) {
         long ageNanos = TimeUnit.MILLISECONDS.toNanos(massCancel.book().ageMillis());
         return massCancel.timestamp() - ageNanos + MAX_LEAD_NANOS + 1;
-    }
-
-    private boolean hasApplied(int site, HistoryEvent event) {
-        int origin = event.eventId().origin();
-        BookFields lastImport = lastImportsBySite.get(site);
-        long importedIndex = lastImport == null ? 0 : lastImport.getImportedIndex(origin);
-        return origin == site || LogPosition.getIndex(event.eventId().position()) <= importedIndex;
     }
 
     private void applyMassCancel(HistoryEvent massCancel) {

@@ -46,6 +46,7 @@ public final class Findings {
         PostingCheck.checkPostings(shard, this, tracesById);
         new DeadlineCheck(shard, this, tracesById).checkFills();
         MassCancelCheck.checkAges(shard.history(), this, tracesById);
+        MassCancelCheck.checkDeferrals(shard, this, tracesById);
         new OperatorCheck(this).checkCloses(shard.history(), tracesById);
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
         new ReasonCheck(shard, haltedInstrumentIds, this).checkReasons(tracesById.values());

@@ -1,6 +1,9 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Observation;
+import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
@@ -8,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Checks that a site which has applied a mass cancel fills nothing that precedes it, whatever the request ids, and that it spares
@@ -19,12 +23,15 @@ final class MassCancelCheck implements SiteReplay.Listener {
     /** Before an upgrade, a mass cancel covers the ids below its own, and each target can trade until its turn. */
     private static final long MAX_RULES_3_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A site without a valid clock cannot measure the time in which a shard has no leader. */
+    private static final long MAX_UNMEASURED_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private record Scope(int accountId, int instrumentId) {}
 
     private record RequestName(int accountId, long requestId) {}
 
     /** An event, and how many this site had applied before it. */
-    private record Application(HistoryEvent event, long sequence) {}
+    private record Application(HistoryEvent event, long sequence, CausalPast causes) {}
 
     private record Rules3MassCancel(long requestId, long siteTimestamp) {}
 
@@ -35,8 +42,10 @@ final class MassCancelCheck implements SiteReplay.Listener {
     /** The first copy of each mass cancel, in the order of this site. */
     private final Map<Scope, List<Application>> massCancelsByScope = new HashMap<>();
 
-    /** Another site may have learnt of a mass cancel from a copy that is older than the first one of this site. */
-    private final Map<RequestName, Long> firstTimestampsByMassCancel = new HashMap<>();
+    /** Every copy of each mass cancel. Another site may have learnt of it from any of them. */
+    private final Map<RequestName, List<HistoryEvent>> copiesByMassCancel;
+
+    private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
 
     private final Map<Scope, List<Rules3MassCancel>> rules3MassCancelsByScope = new HashMap<>();
     private final List<Application> postingCloses = new ArrayList<>();
@@ -47,10 +56,29 @@ final class MassCancelCheck implements SiteReplay.Listener {
     MassCancelCheck(int site, List<HistoryEvent> history, Findings findings) {
         this.site = site;
         this.findings = findings;
-        for (HistoryEvent event : history) {
-            if (event.type().equals("MASS_CANCELLED")) {
-                firstTimestampsByMassCancel.putIfAbsent(
-                        new RequestName(event.accountId(), event.requestId()), event.timestamp());
+        copiesByMassCancel = groupCopies(history);
+    }
+
+    /** A mass cancel that its site logs after accepting it must date from the acceptance, or it would end later postings. */
+    static void checkDeferrals(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById) {
+        Map<RequestName, List<HistoryEvent>> copiesByMassCancel = groupCopies(shard.history());
+        for (SessionLog session : shard.sessions()) {
+            for (Observation observation : session.observations()) {
+                if (observation instanceof Observation.MassCancelAccepted accepted) {
+                    int firstSite = RequestTrace.getTrace(tracesById, accepted.requestId())
+                            .getFirstCopy()
+                            .site();
+                    long maxTimestamp =
+                            accepted.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS + MAX_UNMEASURED_DEFERRAL_NANOS;
+                    copiesByMassCancel
+                            .getOrDefault(new RequestName(session.accountId(), accepted.requestId()), List.of())
+                            .stream()
+                            .filter(copy -> copy.eventId().origin() == firstSite)
+                            .forEach(copy -> findings.verifyRule(
+                                    Rule.MASS_CANCEL_SPARES_LATER_ONES,
+                                    computeAcceptanceTimestamp(copy) <= maxTimestamp,
+                                    () -> copy + " has an ageMillis below the time since " + accepted));
+                }
             }
         }
     }
@@ -80,12 +108,12 @@ final class MassCancelCheck implements SiteReplay.Listener {
         Scope scope = new Scope(event.accountId(), event.book().instrumentId());
         switch (event.type()) {
             case "POSTED", "ORDER_RESTING", "ORDER_QUEUED" ->
-                starts.putIfAbsent(
-                        new RequestName(event.accountId(), event.requestId()), new Application(event, sequence));
+                starts.putIfAbsent(new RequestName(event.accountId(), event.requestId()), createApplication(event));
+            case "IMPORTED" -> lastImportsBySite.put(event.eventId().origin(), event);
             case "MASS_CANCELLED" -> {
                 List<Application> massCancels = massCancelsByScope.computeIfAbsent(scope, _ -> new ArrayList<>());
                 if (massCancels.stream().noneMatch(earlier -> earlier.event().requestId() == event.requestId())) {
-                    massCancels.add(new Application(event, sequence));
+                    massCancels.add(createApplication(event));
                 }
             }
             case "ACCOUNT_WITHDRAWN" ->
@@ -112,7 +140,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
                 checkRules3Coverage(
                         event, new RequestName(event.accountId(), event.requestId()), /* maxDelayNanos= */ 0);
             case "CANCEL_PENDING", "CANCELLED", "ORDER_CANCELLED" -> checkTargetPrecedes(event);
-            case "POSTINGS_WITHDRAWN" -> postingCloses.add(new Application(event, sequence));
+            case "POSTINGS_WITHDRAWN" -> postingCloses.add(createApplication(event));
             default -> {}
         }
     }
@@ -151,23 +179,35 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     /** Another site may have opened again before this one learnt of a close, so a close is checked for this site's postings. */
     private boolean isCovered(Application start, Application massCancel) {
-        long leadNanos = start.event().timestamp()
-                - massCancel.event().timestamp()
-                + TimeUnit.MILLISECONDS.toNanos(massCancel.event().book().ageMillis());
+        long leadNanos = start.event().timestamp() - computeAcceptanceTimestamp(massCancel.event());
         if (isLocal(start.event())) {
             return start.sequence() < massCancel.sequence() && leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS;
         }
         RequestName name = new RequestName(
                 massCancel.event().accountId(), massCancel.event().requestId());
+        List<HistoryEvent> copies = copiesByMassCancel.get(name);
         return leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS
-                && start.event().timestamp() < firstTimestampsByMassCancel.getOrDefault(name, Long.MIN_VALUE);
+                && copies != null
+                && copies.stream().noneMatch(start.causes()::containsEvent);
     }
 
     /** A lower id may be that of a request which the same session had in flight. */
     private void checkTargetPrecedes(HistoryEvent cancel) {
         Application start =
                 starts.get(new RequestName(cancel.accountId(), cancel.book().targetRequestId()));
-        if (start == null || !isLocal(start.event())) {
+        if (start == null) {
+            return;
+        }
+        List<HistoryEvent> copies = copiesByMassCancel.get(new RequestName(cancel.accountId(), cancel.requestId()));
+        if (copies != null && start.event().requestId() > cancel.requestId()) {
+            findings.verifyRule(
+                    Rule.MASS_CANCEL_SPARES_LATER_ONES,
+                    copies.stream()
+                            .anyMatch(copy -> start.event().timestamp() - computeAcceptanceTimestamp(copy)
+                                    <= MAX_CLOCK_DIFFERENCE_NANOS),
+                    () -> cancel + " ends " + start.event() + ", which is stamped over 1 s after " + copies);
+        }
+        if (!isLocal(start.event())) {
             return;
         }
         for (Scope scope : listScopes(cancel.accountId(), cancel)) {
@@ -193,8 +233,26 @@ final class MassCancelCheck implements SiteReplay.Listener {
         }
     }
 
+    private Application createApplication(HistoryEvent event) {
+        return new Application(
+                event,
+                sequence,
+                new CausalPast(event, lastImportsBySite.get(event.eventId().origin())));
+    }
+
     private boolean isLocal(HistoryEvent event) {
         return event.eventId().origin() == site;
+    }
+
+    private static long computeAcceptanceTimestamp(HistoryEvent massCancel) {
+        return massCancel.timestamp()
+                - TimeUnit.MILLISECONDS.toNanos(massCancel.book().ageMillis());
+    }
+
+    private static Map<RequestName, List<HistoryEvent>> groupCopies(List<HistoryEvent> history) {
+        return history.stream()
+                .filter(event -> event.type().equals("MASS_CANCELLED"))
+                .collect(Collectors.groupingBy(event -> new RequestName(event.accountId(), event.requestId())));
     }
 
     private static List<Scope> listScopes(int accountId, HistoryEvent event) {

@@ -6,6 +6,7 @@ import dev.mulberry.audit.record.Observation;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,43 @@ class MassCancelCheckTest extends CheckFixture {
 
         assertThat(builder.findViolatedRules())
                 .isEqualTo(hasEarlierCopy ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
+    }
+
+    @Test
+    void detectsFillOfRemotePostingWhoseSiteHadAppliedNoCopy() {
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.MASS_CANCEL_IS_COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1100})
+    void detectsCancelOfPostingThatIsStampedOverOneSecondLater(int leadMillis) {
+        builder.addPosting(SITE_A, 5);
+        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(leadMillis);
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addEventWithoutReport(SITE_A, "CANCEL_PENDING", builder.dealer.accountId(), 1, 0, post.requestId());
+
+        assertThat(builder.findViolatedRules().contains(Rule.MASS_CANCEL_SPARES_LATER_ONES))
+                .isEqualTo(leadMillis > 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000})
+    void detectsDeferredMassCancelThatDatesFromItsEvent(int ageMillis) {
+        long requestId = 1000;
+        builder.sendRequest(builder.dealer, SITE_A, new MassCancel(requestId, RecordBuilder.BOND));
+        builder.dealer.observations().add(new Observation.MassCancelAccepted(++builder.nowNanos, requestId));
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(10);
+        builder.addRepeatedMassCancel(SITE_A, requestId, ageMillis);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(ageMillis == 0 ? List.of(Rule.MASS_CANCEL_SPARES_LATER_ONES) : List.of());
     }
 
     @Test

@@ -46,7 +46,7 @@ public enum EventField {
     TIMESTAMP_A,
     TIMESTAMP_B,
     TIMESTAMP_C,
-    /** For the repeat of a mass cancel, the time since a site first accepted it. */
+    /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};

@@ -1,5 +1,9 @@
 package dev.mulberry.engine.request;
 
+import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
@@ -25,11 +29,33 @@ final class DeferredCancels {
     private static final int TARGET_REQUEST_ID = 4;
     private static final int AGE_MILLIS = 5;
 
+    /** The hybrid time of the acceptance. Without a valid clock, it is that of the last event. */
+    private static final int ACCEPTANCE_TIMESTAMP = 6;
+
+    private static final int ACCEPTANCE_SHARD_NANOS = 7;
+
+    /** Which clock measures the deferral. It is 0 before {@link #DEFERRAL_AGE_RULES_VERSION}. */
+    private static final int DEFERRAL_CLOCK = 8;
+
+    private static final int HYBRID_CLOCK = 1;
+    private static final int SHARD_CLOCK = 2;
+
+    /** Under earlier rules a deferred mass cancel dates from its event. */
+    private static final int DEFERRAL_AGE_RULES_VERSION = 5;
+
+    /** Over a millisecond, so that a monotonic clock that runs 0.1% fast overstates no age. */
+    private static final long SHARD_NANOS_PER_AGE_MILLI = 1_001_000;
+
+    private final ShardClock clock;
+    private final Controls controls;
     private final RowQueue queue;
     private final RowMeter meter;
 
-    DeferredCancels(StateStore store) {
-        queue = new RowQueue(store, "deferredCancels.queue", AGE_MILLIS + 1);
+    DeferredCancels(ShardState state) {
+        StateStore store = state.store();
+        clock = state.clock();
+        controls = state.controls();
+        queue = new RowQueue(store, "deferredCancels.queue", DEFERRAL_CLOCK + 1);
         meter = store.getRowMeter();
         meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
     }
@@ -50,9 +76,17 @@ final class DeferredCancels {
         queue.set(row, INSTRUMENT_ID, cancel.instrumentId);
         queue.set(row, TARGET_REQUEST_ID, cancel.targetRequestId);
         queue.set(row, AGE_MILLIS, cancel.ageMillis);
+        if (controls.getRulesVersion() >= DEFERRAL_AGE_RULES_VERSION) {
+            queue.set(row, ACCEPTANCE_TIMESTAMP, readHybridTime());
+            queue.set(row, ACCEPTANCE_SHARD_NANOS, clock.getShardTimeNanos());
+            queue.set(
+                    row,
+                    DEFERRAL_CLOCK,
+                    clock.getWallNanos() == HybridTimestamp.UNSTAMPED ? SHARD_CLOCK : HYBRID_CLOCK);
+        }
     }
 
-    /** Moves the oldest cancel into {@code cancel} and returns its kind. */
+    /** Moves the oldest cancel into {@code cancel} and returns its kind. Its age then includes the deferral. */
     int removeOldest(Request cancel) {
         int row = queue.getHead();
         cancel.reset(
@@ -60,8 +94,26 @@ final class DeferredCancels {
                 queue.get(row, REQUEST_ID),
                 queue.getInt(row, INSTRUMENT_ID),
                 queue.get(row, TARGET_REQUEST_ID));
-        cancel.ageMillis = queue.get(row, AGE_MILLIS);
+        long deferralMillis = computeDeferralMillis(row);
+        cancel.ageMillis = Math.min(queue.get(row, AGE_MILLIS), Long.MAX_VALUE - deferralMillis) + deferralMillis;
         meter.addRows(cancel.accountId, -1);
         return (int) queue.removeHead();
+    }
+
+    /** Never exceeds the advance of hybrid time, which stands still after clocks were set back. A higher age would spare earlier postings. */
+    private long computeDeferralMillis(int row) {
+        long hybridMillis =
+                Math.max(0, readHybridTime() - queue.get(row, ACCEPTANCE_TIMESTAMP)) / ShardClock.NANOS_PER_MILLI;
+        long shardMillis =
+                (clock.getShardTimeNanos() - queue.get(row, ACCEPTANCE_SHARD_NANOS)) / SHARD_NANOS_PER_AGE_MILLI;
+        return switch (queue.getInt(row, DEFERRAL_CLOCK)) {
+            case HYBRID_CLOCK -> hybridMillis;
+            case SHARD_CLOCK -> Math.min(hybridMillis, shardMillis);
+            default -> 0;
+        };
+    }
+
+    private long readHybridTime() {
+        return Math.max(clock.getLastTimestamp(), clock.getWallNanos());
     }
 }

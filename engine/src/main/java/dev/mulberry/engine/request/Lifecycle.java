@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.EarlyCancels;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
@@ -15,6 +16,7 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
+import java.util.function.IntConsumer;
 
 /**
  * Schedules the work that follows a request's first answer, in bounded steps: reviews of postings and pending requests,
@@ -36,6 +38,8 @@ public final class Lifecycle {
     private final VenueCloses closes;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
+    private final EarlyCancels earlyCancels;
+    private final WithdrawnRows withdrawnRows;
     private final RemoteOrders remoteOrders;
     private final RowScan postingScan;
     private final RowScan pendingScan;
@@ -57,11 +61,13 @@ public final class Lifecycle {
         cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
         amends = new Amends(state, log, maintenance);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
-        sweep = new WithdrawalSweep(state, orders, new WithdrawnRows(state, log, orders, cancels));
+        withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
+        sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         massCancels = new MassCancels(state, log, sweep, rules3MassCancels);
         closes = new VenueCloses(state, log, sweep);
-        deferredCancels = new DeferredCancels(state.store());
+        deferredCancels = new DeferredCancels(state);
+        earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
         postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
         pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
@@ -83,10 +89,29 @@ public final class Lifecycle {
         return posting != NO_ROW || orders.findFirst(accountId, requestId, instrumentId) != NO_ROW;
     }
 
+    /** Returns whether {@link #applyEarlyCancel} would have an effect for the target. */
+    public boolean needsEarlyCancel(int accountId, long targetRequestId, int instrumentId) {
+        return isFillable(accountId, targetRequestId, instrumentId)
+                || earlyCancels.needsRow(accountId, targetRequestId, instrumentId);
+    }
+
+    /** Passes to {@code consumer} the instrument of each posting and waiting order of the account that no cancel has stopped here. */
+    public void visitLiveInstruments(int accountId, IntConsumer consumer) {
+        postings.getAccountLists().visitRows(accountId, posting -> {
+            if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {
+                consumer.accept(postings.getInstrumentId(posting));
+            }
+        });
+        orders.getAccountLists().visitRows(accountId, row -> consumer.accept(orders.getInstrumentId(row)));
+    }
+
     /** Acts on another site's cancel before its event arrives. */
     public void applyEarlyCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
         request.reset(accountId, requestId, instrumentId, targetRequestId);
-        if (!cancels.logsEarlyCancels()) {
+        if (!isFillable(accountId, targetRequestId, instrumentId)
+                && earlyCancels.needsRow(accountId, targetRequestId, instrumentId)) {
+            earlyCancels.addCancel(accountId, requestId, instrumentId, targetRequestId);
+        } else if (!cancels.logsEarlyCancels()) {
             cancels.stopPostings(request);
             cancelOrderOfRemoteRequest();
         } else if (log.canAppend()) {
@@ -102,6 +127,7 @@ public final class Lifecycle {
         massCancels.onImportedEvent(origin, event);
         closes.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
+        consumeEarlyCancel(event);
         if (event.getType() == EventType.CANCEL_PENDING) {
             request.reset(
                     event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId());
@@ -238,6 +264,23 @@ public final class Lifecycle {
 
     DeferredCancels getDeferredCancels() {
         return deferredCancels;
+    }
+
+    private void consumeEarlyCancel(Event event) {
+        if (event.getType() == EventType.CANCEL_PENDING
+                || event.getType() == EventType.CANCELLED
+                || event.getType() == EventType.TOMBSTONE_REMOVED) {
+            earlyCancels.removeCancel(event.getAccountId(), event.getTargetRequestId(), event.getInstrumentId());
+        } else if (event.getType() == EventType.POSTED) {
+            long cancelId =
+                    earlyCancels.removeCancel(event.getAccountId(), event.getRequestId(), event.getInstrumentId());
+            int posting = cancelId == EarlyCancels.ABSENT
+                    ? NO_ROW
+                    : postings.findFirst(event.getAccountId(), event.getRequestId(), event.getInstrumentId());
+            for (; posting != NO_ROW; posting = postings.findNext(posting)) {
+                withdrawnRows.stopPosting(posting, cancelId);
+            }
+        }
     }
 
     private boolean targetsRemoteOrder(Request cancel) {

@@ -69,11 +69,18 @@ final class WithdrawnRows {
         if (postings.getHome(posting) == state.getLocalSite()
                 || withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ true) != NO_ROW) {
             cancelPosting(posting, massCancelId);
-        } else if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
+        } else {
+            stopPosting(posting, massCancelId);
+        }
+    }
+
+    /** Takes {@code posting} out of its book, and cancels it under {@code cancelId} unless another site's cancel arrives in time. */
+    void stopPosting(int posting, long cancelId) {
+        if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
             state.escrow().withdrawPosting(posting);
             int row = stoppedPostings.append(posting);
             stoppedPostings.set(row, POSTING_REQUEST_ID, postings.getRequestId(posting));
-            stoppedPostings.set(row, MASS_CANCEL_ID, massCancelId);
+            stoppedPostings.set(row, MASS_CANCEL_ID, cancelId);
             stoppedPostings.set(
                     row,
                     DEADLINE_NANOS,

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.state;
 
+import java.util.function.IntConsumer;
+
 /**
  * Numbered circular lists threaded through the rows of another table. A scan that spans entries rotates a list instead
  * of keeping a cursor, so rows can be added and removed meanwhile.
@@ -27,6 +29,14 @@ public final class CircularLists {
     /** Returns the first row of a non-empty list. */
     public int getHead(int list) {
         return lists.getInt(list, HEAD);
+    }
+
+    public void visitRows(int list, IntConsumer consumer) {
+        int row = getHead(list);
+        for (int remainingCount = getSize(list); remainingCount > 0; remainingCount--) {
+            consumer.accept(row);
+            row = rows.getInt(row, nextColumn);
+        }
     }
 
     public void append(int list, int row) {

@@ -4,6 +4,7 @@ import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.node.shard.Shard;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -15,11 +16,16 @@ final class DiskReserveGuard {
     /** Per account and shard, once for cancels that stop nothing and once for mass cancels. */
     static final int ALLOWANCE = 4096;
 
+    /** Postings of other sites are still imported, so a scope can become live again. */
+    private static final long RESCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Int2IntCounterMap ineffectiveCancelCounts = new Int2IntCounterMap(0);
     private final Int2IntCounterMap massCancelCounts = new Int2IntCounterMap(0);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final CancelCommandDecoder cancel = new CancelCommandDecoder();
+    private final LiveScopes liveScopes = new LiveScopes();
     private final Shard shard;
+    private long nextRescanNanos = Long.MIN_VALUE;
 
     DiskReserveGuard(Shard shard) {
         this.shard = shard;
@@ -37,9 +43,18 @@ final class DiskReserveGuard {
         return switch (header.wrap(command, 0).templateId()) {
             case CancelCommandDecoder.TEMPLATE_ID ->
                 stopsTarget(command) || tryCount(ineffectiveCancelCounts, accountId);
-            case MassCancelCommandDecoder.TEMPLATE_ID -> tryCount(massCancelCounts, accountId);
+            case MassCancelCommandDecoder.TEMPLATE_ID -> tryCount(massCancelCounts, accountId) || hasLiveScope(command);
             default -> true;
         };
+    }
+
+    private boolean hasLiveScope(DirectBuffer command) {
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        if (nowNanos >= nextRescanNanos) {
+            nextRescanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
+            liveScopes.clear();
+        }
+        return liveScopes.tryExempt(shard.getEngine(), command);
     }
 
     private boolean stopsTarget(DirectBuffer command) {

@@ -30,7 +30,11 @@ final class MemoryGuard {
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final CancelCommandDecoder cancel = new CancelCommandDecoder();
+    private final LiveScopes liveScopes = new LiveScopes();
     private final EngineMemoryBudget budget;
+
+    /** The end of this site's log when {@link #liveScopes} was last cleared. */
+    private long scannedIndex;
 
     MemoryGuard(EngineMemoryBudget budget) {
         this.budget = budget;
@@ -46,7 +50,7 @@ final class MemoryGuard {
         if (!refusable) {
             return switch (templateId) {
                 case CancelCommandDecoder.TEMPLATE_ID -> checkCancel(engine, accountId, command);
-                case MassCancelCommandDecoder.TEMPLATE_ID -> checkCancelRow(accountId, memory.deferredCancels());
+                case MassCancelCommandDecoder.TEMPLATE_ID -> checkMassCancel(engine, accountId, command);
                 default -> Verdict.ADMITTED;
             };
         }
@@ -77,6 +81,18 @@ final class MemoryGuard {
                         || engine.isFillable(accountId, cancel.targetRequestId(), cancel.instrumentId())
                 ? Verdict.ADMITTED
                 : verdict;
+    }
+
+    /** The targets of a deferred mass cancel stay live, so a scope is exempt again only once the shard has logged its deferred cancels. */
+    private Verdict checkMassCancel(ShardEngine engine, int accountId, DirectBuffer command) {
+        RowPool deferredCancels = engine.getMemory().deferredCancels();
+        long lastIndex = engine.getLastIndex(engine.getSettings().site());
+        if (lastIndex != scannedIndex) {
+            scannedIndex = lastIndex;
+            liveScopes.clear();
+        }
+        Verdict verdict = checkCancelRow(accountId, deferredCancels);
+        return verdict == Verdict.ADMITTED || liveScopes.tryExempt(engine, command) ? Verdict.ADMITTED : verdict;
     }
 
     private Verdict checkCancelRow(int accountId, RowPool table) {

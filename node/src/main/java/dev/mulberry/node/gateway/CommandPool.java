@@ -50,7 +50,7 @@ final class CommandPool {
         return command;
     }
 
-    /** Returns a command that ends one request for the mass cancel {@code massCancelId}, and has no answer of its own. */
+    /** Returns a command that ends one request for the mass cancel {@code massCancelId}, whose acceptance waits for it. */
     PendingCommand acquireWithdrawal(
             Session session, long massCancelId, int instrumentId, long targetRequestId, boolean atAllSites) {
         int length = commands.writeWithdrawal(
@@ -63,7 +63,7 @@ final class CommandPool {
         command.cancelTargetId = PendingCommand.NO_TARGET;
         command.arrivalNanos = session.getLastReceiveNanos();
         command.requiredCursor.setAll(_ -> LogPosition.START);
-        command.massCancel = PendingCommand.MassCancelProgress.createUnanswered();
+        command.massCancel = session.getMassCancels().addWithdrawal(massCancelId);
         return command;
     }
 
@@ -74,6 +74,8 @@ final class CommandPool {
         command.setSession(null);
         command.massCancel = null;
         command.ruleRejection = null;
+        command.withdrawnWhileHeld = false;
+        command.ageMillis = 0;
         command.withdrawnRequestId = PendingCommand.NO_TARGET;
         freeCommands.push(command);
     }

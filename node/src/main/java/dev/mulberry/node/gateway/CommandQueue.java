@@ -1,5 +1,7 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.engine.command.MassCancelCommandEncoder;
+import dev.mulberry.engine.command.MessageHeaderEncoder;
 import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
@@ -13,6 +15,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,13 @@ final class CommandQueue {
     private static final Rejection MASS_CANCEL_EVICTED = new Rejection(
             Reason.REQUEST_ID_REUSED,
             "requestId is older than the mass cancels that the shard remembers, and may have been used; send a new id");
+    private static final Rejection MASS_CANCEL_ID_REUSED = new Rejection(
+            Reason.REQUEST_ID_REUSED,
+            "requestId is that of an earlier mass cancel, so this one ended nothing; send a new id");
+
+    /** Over a millisecond, so that a clock that runs 0.1% fast overstates no age. */
+    private static final long NANOS_PER_AGE_MILLI = 1_001_000;
+
     private static final Map<Reason, Rejection> SHARD_REJECTIONS = new EnumMap<>(Reason.class);
 
     static {
@@ -112,6 +122,9 @@ final class CommandQueue {
             context.rejectCommand(command, ShardProgress.HISTORY_LOST);
         } else if (started && progress.getCursor().covers(command.requiredCursor)) {
             withdrawIfOvertaken(command);
+            if (command.massCancel != null && command.withdrawnRequestId == PendingCommand.NO_TARGET) {
+                withdrawHeldCommands(command.getSession());
+            }
             unsent.add(command);
         } else {
             held.add(command);
@@ -133,6 +146,9 @@ final class CommandQueue {
                 withdrawIfOvertaken(command);
                 pool.releaseCommand(command);
                 continue;
+            }
+            if (command.ageMillis > 0) {
+                updateAge(command);
             }
             batch.endMessage(batch.beginMessage(encoder)
                     .commandNumber(nextNumber)
@@ -186,7 +202,9 @@ final class CommandQueue {
 
     void onDuplicate(long commandNumber, long firstPosition, DuplicateListener listener) {
         PendingCommand command = findInFlight(commandNumber);
-        if (command != null && command.massCancel == null && firstPosition <= command.streamPosition) {
+        if (command != null && command.massCancel != null && !command.retransmitted) {
+            command.massCancel.effectiveShardCount--;
+        } else if (command != null && command.massCancel == null && firstPosition <= command.streamPosition) {
             command.cancelTargetId = PendingCommand.NO_TARGET;
             listener.onDuplicate(shardId, command, firstPosition);
         }
@@ -295,6 +313,23 @@ final class CommandQueue {
         }
     }
 
+    /** The withdrawals must be committed before the mass cancel is accepted, because this node may fail while it holds their targets. */
+    private void withdrawHeldCommands(Session session) {
+        for (PendingCommand command : held) {
+            if (command.getSession().equals(session) && !command.withdrawnWhileHeld) {
+                command.withdrawnWhileHeld = withdrawIfOvertaken(command);
+            }
+        }
+    }
+
+    /** Adds the time that the repeat of a mass cancel has waited here to the age in its engine command. */
+    private void updateAge(PendingCommand repeat) {
+        long waitMillis = (context.getNowNanos() - repeat.arrivalNanos) / NANOS_PER_AGE_MILLI;
+        new MassCancelCommandEncoder()
+                .wrap(new UnsafeBuffer(repeat.bytes), MessageHeaderEncoder.ENCODED_LENGTH)
+                .ageMillis(Math.min(repeat.ageMillis, Long.MAX_VALUE - waitMillis) + waitMillis);
+    }
+
     /** Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after {@code command}. */
     private boolean withdrawIfOvertaken(PendingCommand command) {
         Session session = command.getSession();
@@ -330,17 +365,27 @@ final class CommandQueue {
     }
 
     private void completeCommand(PendingCommand command) {
-        // The logged answer would wait behind the replay, which can take seconds on a saturated shard.
+        // The logged answer never reaches a session without this shard, and can wait for seconds behind a replay.
         if (command.cancelTargetId != PendingCommand.NO_TARGET
-                && command.getSession().getStream(shardId).state == ReportStream.State.REPLAYING) {
+                && (!command.getSession().hasShard(shardId)
+                        || command.getSession().getStream(shardId).state == ReportStream.State.REPLAYING)) {
             acknowledgeCancel(command, command.cancelTargetId);
         }
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
         if (massCancel != null && --massCancel.remainingShardCount == 0) {
-            FrameWriter output = command.getSession().getOutput();
-            output.endFrame(output.beginFrame(new MassCancelAcceptedEncoder()).requestId(command.requestId));
+            answerMassCancel(command.getSession(), command.requestId, massCancel);
         }
         pool.releaseCommand(command);
+    }
+
+    private void answerMassCancel(Session session, long requestId, PendingCommand.MassCancelProgress massCancel) {
+        session.getMassCancels().recordFinalAnswer(requestId);
+        if (massCancel.effectiveShardCount > 0 || massCancel.mayBeResend) {
+            FrameWriter output = session.getOutput();
+            output.endFrame(output.beginFrame(new MassCancelAcceptedEncoder()).requestId(requestId));
+        } else {
+            context.rejectRequest(session, requestId, MASS_CANCEL_ID_REUSED);
+        }
     }
 
     private int getSize() {

@@ -13,10 +13,16 @@ final class PendingCommand {
 
     private static final int MAX_COMMAND_BYTES = 64;
 
-    /** Counts the shards that have yet to apply one mass cancel. */
+    /** Counts the commands of one mass cancel, its withdrawals included, that shards have yet to apply. */
     static final class MassCancelProgress {
         int remainingShardCount;
         boolean refused;
+
+        /** Whether the client may be resending a mass cancel that it has had no answer to, or has marked this copy as a repeat. */
+        boolean mayBeResend;
+
+        /** The shards that have not reported this copy's id as already used. */
+        int effectiveShardCount;
 
         /** Returns a progress that reports neither acceptance nor refusal. */
         static MassCancelProgress createUnanswered() {
@@ -45,6 +51,12 @@ final class PendingCommand {
 
     /** Whether it is a posting or an order, which a later mass cancel of its session ends. */
     boolean withdrawable;
+
+    /** Whether a withdrawal was queued while it was held. */
+    boolean withdrawnWhileHeld;
+
+    /** The age with which the repeat of a mass cancel arrived, or 0. */
+    long ageMillis;
 
     /** The one request that this part of a mass cancel ends, or {@link #NO_TARGET}. */
     long withdrawnRequestId;

@@ -148,9 +148,12 @@ final class RequestHandler {
             int length = commands.writeCancel(
                     session.getAccount().id(), cancel.requestId(), cancel.instrumentId(), targetRequestId);
             PendingCommand command = createCommand(session, cancel.requestId(), cancel.instrumentId(), length, true);
-            // The shard may reject a cancel whose target has a later id.
-            command.cancelTargetId = targetRequestId < command.requestId ? targetRequestId : PendingCommand.NO_TARGET;
-            routeCommand(findShard(command.instrumentId), command);
+            int shardId = findShard(command.instrumentId);
+            // The shard may reject a cancel whose target has a later id, but only a session with its stream can be told
+            // so.
+            boolean isAcceptedOnceApplied = targetRequestId < command.requestId || !session.hasShard(shardId);
+            command.cancelTargetId = isAcceptedOnceApplied ? targetRequestId : PendingCommand.NO_TARGET;
+            routeCommand(shardId, command);
         }
     }
 
@@ -163,6 +166,9 @@ final class RequestHandler {
             return;
         }
         SessionMassCancels massCancels = session.getMassCancels();
+        int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
+        PendingCommand.MassCancelProgress progress =
+                massCancels.startCopy(requestId, shardCount, massCancel.ageMillis(), session.getLastReceiveNanos());
         massCancels.recordMassCancel(
                 requestId,
                 instrumentId,
@@ -174,13 +180,11 @@ final class RequestHandler {
                 instrumentId,
                 massCancels.isAfterReconnection(session.getLastReceiveNanos()),
                 massCancel.ageMillis());
-        int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
-        PendingCommand.MassCancelProgress progress = new PendingCommand.MassCancelProgress();
-        progress.remainingShardCount = shardCount;
         context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);
             command.massCancel = progress;
+            command.ageMillis = Math.max(0, massCancel.ageMillis());
             if (instrumentId == Protocol.ALL_INSTRUMENTS) {
                 channels.get(shardId).submitCommand(command);
             } else {
@@ -269,7 +273,7 @@ final class RequestHandler {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
         }
-        Rejection rejection = command.getSession().hasShard(shardId) ? checkLoad(shardId, command) : SHARD_NOT_SELECTED;
+        Rejection rejection = checkLoad(shardId, command);
         if (rejection == null) {
             channels.get(shardId).submitCommand(command);
         } else {
@@ -297,6 +301,9 @@ final class RequestHandler {
         Session session = command.getSession();
         if (command.cancel) {
             return null;
+        }
+        if (!session.hasShard(shardId)) {
+            return SHARD_NOT_SELECTED;
         }
         if (command.arrivalNanos >= session.getStream(shardId).replayDeadlineNanos) {
             return REPLAY_PENDING;

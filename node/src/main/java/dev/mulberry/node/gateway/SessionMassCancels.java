@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.gateway.PendingCommand.MassCancelProgress;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.RequestIdOrder;
 import java.util.LinkedHashMap;
@@ -25,6 +26,10 @@ final class SessionMassCancels {
     }
 
     private final LinkedHashMap<Integer, Long> massCancelIdsByInstrument = new LinkedHashMap<>();
+
+    /** The latest copy of each mass cancel that has had no final answer on this connection. */
+    private final LinkedHashMap<Long, MassCancelProgress> unansweredById = new LinkedHashMap<>();
+
     private long highestMassCancelId;
     private long reconnectionEndNanos = Long.MIN_VALUE;
 
@@ -41,6 +46,33 @@ final class SessionMassCancels {
 
     boolean isAfterReconnection(long nowNanos) {
         return nowNanos < reconnectionEndNanos;
+    }
+
+    /** Returns the progress of a new copy of {@code massCancelId}, which goes to {@code shardCount} shards. */
+    MassCancelProgress startCopy(long massCancelId, int shardCount, long ageMillis, long nowNanos) {
+        MassCancelProgress progress = new MassCancelProgress();
+        progress.remainingShardCount = shardCount;
+        progress.effectiveShardCount = shardCount;
+        progress.mayBeResend =
+                unansweredById.put(massCancelId, progress) != null || ageMillis != 0 || isAfterReconnection(nowNanos);
+        if (unansweredById.size() > MAX_SCOPE_COUNT) {
+            unansweredById.pollFirstEntry();
+        }
+        return progress;
+    }
+
+    /** Returns the progress for a withdrawal on behalf of {@code massCancelId}. A copy that is still unanswered then waits for it. */
+    MassCancelProgress addWithdrawal(long massCancelId) {
+        MassCancelProgress progress = unansweredById.get(massCancelId);
+        if (progress == null) {
+            return MassCancelProgress.createUnanswered();
+        }
+        progress.remainingShardCount++;
+        return progress;
+    }
+
+    void recordFinalAnswer(long massCancelId) {
+        unansweredById.remove(massCancelId);
     }
 
     void recordRefusal(long requestId, int instrumentId) {

@@ -14,6 +14,7 @@ import dev.mulberry.node.runtime.NodeId;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 
@@ -35,6 +36,9 @@ final class EntryProposer {
 
     private static final long STAMPING_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A new leader continues from the last entry's shard time, which measures how long a mass cancel has been deferred. */
+    private static final long DEFERRAL_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** The unapplied entries of all shards together take about this fraction of the write-ahead log at most. */
     private static final int LOG_DIVISOR = 4;
 
@@ -46,6 +50,7 @@ final class EntryProposer {
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
+    private IntSupplier deferredCancelCount = () -> 0;
     private boolean hasStampedEntry;
     private final LongUnaryOperator[] silenceSourcesBySite = new LongUnaryOperator[NodeId.MAX_SITE_COUNT];
     /** When the oldest unproposed command that a client awaits arrived, or 0 if there is none. */
@@ -77,6 +82,8 @@ final class EntryProposer {
         hasStampedEntry = false;
         Arrays.fill(silenceSourcesBySite, (LongUnaryOperator) _ -> EntryWriter.MAX_SILENCE_NANOS);
         proposedRulesVersion = engine.getRulesVersion();
+        deferredCancelCount = engine.getMemory().deferredCancels()::getCount;
+        lastProposedShardTimeNanos = engine.getShardTimeNanos();
         shardTimeOffsetNanos = engine.getShardTimeNanos() - timeSource.getMonotonicNanos();
     }
 
@@ -128,6 +135,13 @@ final class EntryProposer {
         }
         if (entry.hasCommands()) {
             return nowNanos;
+        }
+        if (deferredCancelCount.getAsInt() > 0
+                && unappliedEntryCount == 0
+                && !(originLogVerified && clockGuard.mayStamp())) {
+            return Math.min(
+                    nowNanos + STAMPING_RETRY_NANOS,
+                    lastProposedShardTimeNanos + DEFERRAL_ENTRY_INTERVAL_NANOS - shardTimeOffsetNanos);
         }
         long dueNanos = proposedRulesVersion < node.getSiteRulesVersion() ? 0 : engineDeadlineNanos;
         boolean deadlineCovered = unappliedEntryCount > 0 && dueNanos <= lastProposedShardTimeNanos;

@@ -50,6 +50,11 @@ final class CancelForwarder {
         }
     }
 
+    /** Returns whether some cancel that was pending when forwarding started has not been sent yet. */
+    boolean isInFirstScan() {
+        return isActive && nextScanNanos == 0;
+    }
+
     boolean isScanDue(long nowNanos) {
         return isActive && nowNanos >= nextScanNanos;
     }

@@ -101,7 +101,7 @@ public final class ShippingService implements ShardService {
             if (session != null
                     && isActiveRemote(source, senderIncarnation)
                     && shard.getEngine()
-                            .isFillable(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
+                            .needsEarlyCancel(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
                 earlyCancelCounter.increment();
                 int length = commands.writeEarlyCancel(
                         cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId());

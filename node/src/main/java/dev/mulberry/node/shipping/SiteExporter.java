@@ -21,6 +21,7 @@ final class SiteExporter {
     private final SiteLink link;
     private final ShippingTicks ticks;
     private final OutboundStream[] streamsByOrigin = new OutboundStream[NodeId.MAX_SITE_COUNT];
+    private final ImportLag[] lagsByOrigin = new ImportLag[NodeId.MAX_SITE_COUNT];
     private final CancelForwarder cancelForwarder;
     private long sendDeadlineNanos = Loop.NO_DEADLINE;
     private long quietFromNanos;
@@ -32,17 +33,21 @@ final class SiteExporter {
         this.shard = shard;
         this.link = link;
         Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin));
+        Arrays.setAll(lagsByOrigin, _ -> new ImportLag());
         cancelForwarder = new CancelForwarder(shard, sender, link);
     }
 
     /** Follows the requests in the link's latest heartbeat. */
     void applyRequests(boolean isNewSession) {
         ShardEngine engine = shard.getEngine();
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         boolean isReceiverBehind = false;
         for (int origin = 0; origin < streamsByOrigin.length; origin++) {
             LogProgress request = link.getView(origin).log();
             streamsByOrigin[origin].applyRequest(request, isNewSession);
-            isReceiverBehind |= request.limitIndex() > 0 && link.isBehind(engine, origin);
+            boolean isOverdue =
+                    lagsByOrigin[origin].checkOverdue(request.committedIndex(), engine.getLastIndex(origin), nowNanos);
+            isReceiverBehind |= request.limitIndex() > 0 && (isOverdue || link.isBehind(engine, origin));
         }
         cancelForwarder.setActive(isReceiverBehind);
         if (link.isRetired(engine)) {
@@ -71,6 +76,14 @@ final class SiteExporter {
     }
 
     long poll(long nowNanos) {
+        // The backlog waits, because it may start with the target of one of these cancels.
+        if (cancelForwarder.isInFirstScan()) {
+            cancelForwarder.scanNextRows(nowNanos);
+            cancelForwarder.flushCancels();
+            if (cancelForwarder.isInFirstScan()) {
+                return nowNanos;
+            }
+        }
         hasUrgentEvent |= hasCancel && nowNanos >= quietFromNanos;
         if (hasUrgentEvent || nowNanos >= sendDeadlineNanos) {
             sendBatches(nowNanos);

@@ -92,6 +92,20 @@ class MemoryGuardTest {
     }
 
     @Test
+    void firstDeferredMassCancelOfALiveTargetExceedsTheLimit() {
+        createEngines(3);
+        submitCommand(0, writePost(1));
+        originVerified = false;
+        countAdmitted(_ -> 0, _ -> writeCancel(++requestId));
+
+        assertThat(IntStream.of(1, 0, 0).mapToObj(instrumentId -> {
+                    commands.writeMassCancel(1, ++requestId, instrumentId);
+                    return guard.checkCommand(engines[0], 1, commands.getBuffer(), /* refusable= */ false);
+                }))
+                .containsExactly(Verdict.ACCOUNT_AT_LIMIT, Verdict.ADMITTED, Verdict.ACCOUNT_AT_LIMIT);
+    }
+
+    @Test
     void fillingAndEmptyingOneShardAfterAnotherDoesNotGrowTheTablesWithoutBound() {
         createEngines(1);
         IntStream.range(0, SHARD_COUNT).forEach(shardId -> {

@@ -88,6 +88,8 @@ public final class Checkers {
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
         matchingChecker.recordRequest(tracked);
+        withdrawalChecker.recordSend(
+                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()));
         deadlineChecker.recordRequest(tracked);
     }
 
@@ -112,6 +114,14 @@ public final class Checkers {
             withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
+        }
+
+        @Override
+        public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
+            if (targetRequestId == 0) {
+                withdrawalChecker.recordDeferral(
+                        getViewKey(), new RequestKey(accountId, requestId), instrumentId, shard.getEngine());
+            }
         }
 
         @Override
@@ -159,7 +169,7 @@ public final class Checkers {
                     scheduler.getWallNanos());
             answerChecker.checkCommit(committed);
             stoppedPostingChecker.checkCommit(getViewKey(), committed);
-            withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine());
+            withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine(), scheduler.getWallNanos());
         }
 
         private TimestampChecker.ViewKey getViewKey() {

@@ -10,9 +10,11 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,6 +27,12 @@ final class WithdrawalChecker {
 
     /** A mass cancel can commit seconds after it was stamped, and spares what was stamped over this much later. */
     private static final long MAX_LEAD_NANOS = 1_000_000_000;
+
+    /** Under earlier rules a deferred mass cancel dates from its event. */
+    private static final int DEFERRAL_AGE_RULES_VERSION = 5;
+
+    /** The engine understates a deferral by 0.1%, and a monotonic clock may run slow. */
+    private static final double MIN_MEASURED_FRACTION = 0.998;
 
     private record MassCancel(int shard, int accountId, int instrumentId, long requestId) {
         boolean hasScope(int otherAccountId, int otherInstrumentId) {
@@ -41,6 +49,8 @@ final class WithdrawalChecker {
         final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
         final Map<MassCancel, Long> ageMillisByMassCancel = new HashMap<>();
 
+        final Map<MassCancel, Long> deferralShardNanosByMassCancel = new HashMap<>();
+
         long closeSequence;
     }
 
@@ -50,11 +60,30 @@ final class WithdrawalChecker {
     private final Map<RequestKey, Start> starts = new HashMap<>();
     private final Map<MassCancel, Long> firstSequencesByMassCancel = new HashMap<>();
     private final Map<RequestKey, Long> acceptanceSequences = new HashMap<>();
+    private final Map<RequestKey, Long> sendSequences = new HashMap<>();
+    private final Set<MassCancel> deferredMassCancels = new HashSet<>();
+
+    /** The highest timestamp that any copy of each mass cancel may cover. */
+    private final Map<MassCancel, Long> limitsByMassCancel = new HashMap<>();
+
     private final RequestChecker requests;
     private long sequence;
 
     WithdrawalChecker(RequestChecker requests) {
         this.requests = requests;
+    }
+
+    void recordSend(RequestKey request) {
+        sendSequences.putIfAbsent(request, ++sequence);
+    }
+
+    /** Sees, at every replica, a mass cancel that the site accepts while it can log no event. */
+    void recordDeferral(ViewKey viewKey, RequestKey key, int instrumentId, ShardEngine engine) {
+        if (engine.getRulesVersion() >= DEFERRAL_AGE_RULES_VERSION) {
+            MassCancel massCancel = new MassCancel(viewKey.shard(), key.accountId(), instrumentId, key.requestId());
+            deferredMassCancels.add(massCancel);
+            getView(viewKey).deferralShardNanosByMassCancel.putIfAbsent(massCancel, engine.getShardTimeNanos());
+        }
     }
 
     void recordAcceptance(RequestKey massCancel) {
@@ -77,7 +106,7 @@ final class WithdrawalChecker {
     }
 
     /** Sees each event once, while {@code engine} of its origin logs it. */
-    void checkCommit(ViewKey viewKey, CommittedEvent committed, ShardEngine engine) {
+    void checkCommit(ViewKey viewKey, CommittedEvent committed, ShardEngine engine, long trueWallNanos) {
         View view = getView(viewKey);
         Event event = committed.event();
         RequestKey key = new RequestKey(event.getAccountId(), event.getRequestId());
@@ -88,9 +117,30 @@ final class WithdrawalChecker {
         switch (event.getType()) {
             case FILL -> checkFill(view, key, committed, engine);
             case CANCEL_PENDING, CANCELLED, ORDER_CANCELLED -> checkTargetPrecedes(committed);
+            case MASS_CANCELLED -> checkAge(view, committed, engine, trueWallNanos);
             case VENUE_CLOSED -> view.closeSequence = ++sequence;
             default -> {}
         }
+    }
+
+    private void checkAge(View view, CommittedEvent committed, ShardEngine engine, long trueWallNanos) {
+        Event event = committed.event();
+        MassCancel massCancel = new MassCancel(
+                committed.id().shard(), event.getAccountId(), event.getInstrumentId(), event.getRequestId());
+        long acceptanceTimestamp =
+                event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
+        limitsByMassCancel.merge(massCancel, acceptanceTimestamp + MAX_LEAD_NANOS, Math::max);
+
+        long shardNanos = engine.getShardTimeNanos();
+        long deferralNanos = shardNanos - view.deferralShardNanosByMassCancel.getOrDefault(massCancel, shardNanos);
+        require(
+                acceptanceTimestamp
+                        <= trueWallNanos
+                                - (long) (deferralNanos * MIN_MEASURED_FRACTION)
+                                + TimestampChecker.MAX_ERROR_NANOS,
+                "the age of %s omits its deferral of %d ns",
+                committed,
+                deferralNanos);
     }
 
     private void checkFill(View view, RequestKey order, CommittedEvent fill, ShardEngine engine) {
@@ -108,11 +158,11 @@ final class WithdrawalChecker {
                 fill);
     }
 
-    /** A mass cancel covers what any site had accepted by then, and what its own session had sent. */
+    /** A mass cancel covers what a site accepted before it applied any copy, and what its own session had sent. */
     private void checkNotCovered(View view, RequestKey target, int scopeAccountId, CommittedEvent committed) {
         for (MassCancel massCancel : view.sequencesByMassCancel.keySet()) {
             if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
-                boolean wasLive = getStart(target).sequence() < firstSequencesByMassCancel.getOrDefault(massCancel, 0L)
+                boolean wasLive = precedesApplication(getStart(target), massCancel)
                         && getStart(target).timestamp() - view.timestampsByMassCancel.getOrDefault(massCancel, 0L)
                                 <= computeMaxLeadNanos(view, massCancel, getStart(target));
                 boolean wasInFlight =
@@ -122,10 +172,20 @@ final class WithdrawalChecker {
         }
     }
 
-    /** The age of a repeat spares only what started after the client had received the acceptance. */
+    /** A site can open again before it imports another's close, so a close covers only what precedes its first event. */
+    private boolean precedesApplication(Start start, MassCancel massCancel) {
+        Map<MassCancel, Long> sequences = massCancel.accountId() == ALL_ACCOUNTS
+                ? firstSequencesByMassCancel
+                : start.view().sequencesByMassCancel;
+        return start.sequence() < sequences.getOrDefault(massCancel, Long.MAX_VALUE);
+    }
+
+    /** An age spares only what started after the client had received the acceptance or, for a deferral, had sent the mass cancel. */
     private long computeMaxLeadNanos(View view, MassCancel massCancel, Start start) {
         RequestKey key = new RequestKey(massCancel.accountId(), massCancel.requestId());
-        boolean followsAcceptance = start.sequence() > acceptanceSequences.getOrDefault(key, Long.MAX_VALUE);
+        Map<RequestKey, Long> sequences =
+                deferredMassCancels.contains(massCancel) ? sendSequences : acceptanceSequences;
+        boolean followsAcceptance = start.sequence() > sequences.getOrDefault(key, Long.MAX_VALUE);
         long ageMillis = followsAcceptance ? view.ageMillisByMassCancel.getOrDefault(massCancel, 0L) : 0;
         return MAX_LEAD_NANOS - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     }
@@ -135,6 +195,17 @@ final class WithdrawalChecker {
         Start start = starts.get(new RequestKey(event.getAccountId(), event.getTargetRequestId()));
         if (start == null) {
             return;
+        }
+        RequestKey target = new RequestKey(event.getAccountId(), event.getTargetRequestId());
+        for (int instrumentId : new int[] {event.getInstrumentId(), Protocol.ALL_INSTRUMENTS}) {
+            Long limit = limitsByMassCancel.get(
+                    new MassCancel(committed.id().shard(), event.getAccountId(), instrumentId, event.getRequestId()));
+            require(
+                    limit == null
+                            || start.timestamp() <= limit
+                            || requests.precedesInSession(target, event.getRequestId()),
+                    "%s ends a request that is stamped over 1 s after that mass cancel",
+                    committed);
         }
         start.view()
                 .sequencesByMassCancel

@@ -12,6 +12,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,29 @@ class CancelScenarioTest extends Scenario {
         runForMillis(1000);
 
         assertThat(buyLocally(connectTrader("c"), 100)).isEqualTo(90);
+    }
+
+    @Test
+    void massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("c");
+        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
+        remoteDealer.setLastRequestId(1_000_000);
+        runForMillis(300);
+        postOffer(remoteDealer, 7);
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
+        runForMillis(10_000);
+
+        cancelAll(dealer);
+        runForMillis(5000);
+        postOffer(remoteDealer, 90);
+        runForMillis(5000);
+        awaitLeader("c").kill();
+        runForMillis(2000);
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ZERO));
+        runForMillis(15_000);
+
+        assertThat(buy(connectTrader("a"), 100)).isEqualTo(90);
     }
 
     @Test

@@ -1,0 +1,22 @@
+# Cancels of live targets were refused
+
+**Found by** an independent tester (a model), for the library's limit: after 300 mass cancels of different instruments, a failover made the
+library repeat them all, and it refused the application's only cancel as `OVERLOADED`. The others were documented limits.
+
+| Refusal | Now |
+|---|---|
+| The library, beyond twice `maxPendingRequests` | Its own repeats no longer count, and a low setting no longer lowers the limit for cancels |
+| A cancel outside a leader route | The gateway accepts it, and answers `CANCEL_PENDING` once it is committed. The library opens a second session until the final report |
+| A mass cancel or a withdrawal, beyond the allowance at a nearly full disk or the limit of deferred cancels | Accepted if this site can fill something in its scope. `LiveScopes` bounds the scans and the exemptions |
+
+These remain, because a node with bounded memory cannot avoid them:
+
+| Refusal | Why |
+|---|---|
+| About 140,000 unanswered requests of one account at a gateway loop, or 131,072 in the library | Only the leader knows whether a target is live. I first removed the library's limit, but it is what bounds a FIX session's memory. The gateway could stop reading instead, which delays the cancel as long as a retry does |
+| Beyond an allowance, a cancel whose target this site cannot fill | The target may be live at another site, but so may any id, so there would be no bound. The library retries, and after 3 s sends a copy to another site |
+| A mass cancel whose id lies between two of the account's that are older than the shard's last 32,768 | A set of bounded size cannot tell it from a repeat. Running a repeat would end newer postings. Rising ids never meet this |
+
+**Tests.** `CancelAdmissionTest`, `CancelRefusalTest` and `MemoryGuardTest.firstDeferredMassCancelOfALiveTargetExceedsTheLimit`.
+
+**Cost.** The library holds as many cancels as the application sends. A cancel outside a route waits for a logon.

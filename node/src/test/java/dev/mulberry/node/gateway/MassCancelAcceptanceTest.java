@@ -1,0 +1,157 @@
+package dev.mulberry.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.protocol.MassCancelAcceptedDecoder;
+import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.PostEncoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What holds once a client has received MassCancelAccepted. */
+class MassCancelAcceptanceTest extends VenueFixture {
+    private final FakeClient sender = venue.connect("a3", "dealer-1");
+
+    @Test
+    void heldPostNeverRunsAfterItsNodeHasFailed() {
+        sender.sendMessage(
+                new PostEncoder(),
+                post -> post.requestId(2)
+                        .instrumentId(0)
+                        .putCursor(0, 1000, 0)
+                        .side(Side.SELL)
+                        .price(FakeClient.PRICE)
+                        .quantity(30));
+        sender.cancelAll(3);
+
+        assertThat(resendPostAfterNodeFailure().getReportTypes()).containsExactly(ReportType.REJECTED);
+    }
+
+    @Test
+    void postThatTheLeaderRefusedNeverRunsAfterItsNodeHasFailed() {
+        venue.runMillis(30);
+        leader.stamping = false;
+        sender.sendTogether(() -> {
+            sender.post(2, 0, 30);
+            sender.cancelAll(3);
+        });
+
+        assertThat(resendPostAfterNodeFailure().getReportTypes()).containsExactly(ReportType.REJECTED);
+    }
+
+    @Test
+    void repeatThatWaitsForALeaderSparesPostingsThatFollowItsFirstCopy() {
+        venue.runMillis(3000);
+        dealer.post(3, 0, 30);
+        venue.runMillis(30);
+        leader.committing = false;
+        sender.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(2).instrumentId(0).ageMillis(3000));
+        venue.runMillis(5000);
+        leader.committing = true;
+        leader.electLeader();
+        venue.runMillis(200);
+
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10))
+                .singleElement()
+                .matches(quota -> quota.requestId() == 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reusedIdIsRefused(boolean isSameConnection) {
+        cancelAllAndPost();
+
+        assertReusedIdIsRefused(isSameConnection ? sender : venue.connect("a2", "dealer-1"));
+    }
+
+    @Test
+    @ExpectedToFail("The gateway cannot tell this from the resend of an unanswered mass cancel")
+    void reusedIdIsRefusedJustAfterAReconnection() {
+        cancelAllAndPost();
+
+        assertReusedIdIsRefused(reconnect(sender, "a2", "dealer-1"));
+    }
+
+    @Test
+    void resendAfterAReconnectionIsAccepted() {
+        sender.cancelAll(2);
+        FakeClient reconnected = reconnect(sender, "a2", "dealer-1");
+        venue.runMillis(100);
+        reconnected.cancelAll(2);
+        venue.runMillis(100);
+
+        assertThat(hasAcceptance(reconnected)).isTrue();
+    }
+
+    @Test
+    void repeatWithAnAgeIsAccepted() {
+        cancelAllAndPost();
+        dealer.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(2).instrumentId(-1).ageMillis(100));
+        venue.runMillis(100);
+
+        assertThat(hasAcceptance(dealer)).isTrue();
+    }
+
+    @Test
+    void secondCopyOfAnUnansweredMassCancelIsNotRefused() {
+        sender.sendTogether(() -> {
+            sender.cancelAll(2);
+            sender.cancelAll(2);
+        });
+        venue.runMillis(100);
+
+        assertThat(hasAcceptance(sender)).isTrue();
+        assertThat(sender.reasons).isEmpty();
+    }
+
+    private void cancelAllAndPost() {
+        sender.cancelAll(2);
+        sender.post(3, 0, 30);
+        venue.runMillis(100);
+    }
+
+    private void assertReusedIdIsRefused(FakeClient client) {
+        client.clearMessages();
+        client.cancelAll(2);
+        venue.runMillis(100);
+
+        assertThat(hasAcceptance(client)).isFalse();
+        assertThat(client.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
+        assertThat(leader.getEngine().getPostingCount()).isOne();
+    }
+
+    private FakeClient resendPostAfterNodeFailure() {
+        for (int millis = 0; millis < 100 && !hasAcceptance(sender); millis++) {
+            leader.committing = true;
+            leader.commitProposals();
+            leader.committing = false;
+            venue.runMillis(1);
+        }
+        assertThat(hasAcceptance(sender)).isTrue();
+        venue.killGateway("a3");
+        leader.stamping = true;
+        leader.committing = true;
+        // The first election chooses the node that has failed.
+        leader.electLeader();
+        leader.electLeader();
+        venue.runMillis(200);
+
+        FakeClient reconnected = venue.connect("a2", "dealer-1");
+        reconnected.post(2, 0, 30);
+        venue.runMillis(100);
+        return reconnected;
+    }
+
+    private static boolean hasAcceptance(FakeClient client) {
+        return client.getTemplateIds().contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
+    }
+}

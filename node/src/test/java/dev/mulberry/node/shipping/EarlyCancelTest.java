@@ -1,0 +1,70 @@
+package dev.mulberry.node.shipping;
+
+import static dev.mulberry.node.shipping.ThreeSites.A;
+import static dev.mulberry.node.shipping.ThreeSites.B;
+import static dev.mulberry.node.shipping.ThreeSites.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.clock.ReferenceSource;
+import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.engine.PostingQuota;
+import dev.mulberry.protocol.PostingState;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EarlyCancelTest {
+    private final ThreeSites sites = new ThreeSites(1, 16);
+
+    @Test
+    void cancelOvertakesEventsWhoseTimestampsAreInTheFuture() {
+        long offerId = sites.postOffer(A, 900);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ofMinutes(5));
+        sites.runLoad(100, 1);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ZERO);
+
+        sites.cancelOffer(A, offerId);
+
+        assertThat(sites.waitUntil(() -> !sites.isFillable(B, offerId))).isLessThan(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void cancelOvertakesItsOwnPosting(int earlierCancelCount) {
+        sites.postOffer(A, 900_000_000);
+        sites.runLoad(500, 1);
+        sites.network.isolateSite(C);
+
+        long offerId = sites.postOffer(A, 900);
+        sites.runLoad(5000, 1);
+        for (int index = 0; index < earlierCancelCount; index++) {
+            sites.cancelOffer(A, 1_000_000 + index);
+        }
+        sites.cancelOffer(A, offerId);
+        sites.advanceMillis(100);
+        sites.network.healLinks();
+
+        sites.waitUntil(() -> findState(C, offerId).isPresent());
+
+        assertThat(findState(C, offerId)).contains(PostingState.CANCEL_PENDING);
+    }
+
+    private void setAllClockOffsets(Duration offset) {
+        TimeEstimate estimate = new TimeEstimate(sites.getMonotonicNanos(), sites.getWallNanos() + offset.toNanos(), 0);
+        for (int site = A; site <= C; site++) {
+            sites.getShard(site).setClockOffset(offset);
+            sites.getShard(site).getNodeContext().getClockGuard().publishReference(estimate, ReferenceSource.ALL_SITES);
+        }
+    }
+
+    private Optional<PostingState> findState(int site, long offerId) {
+        return sites.getEngine(site).getPostingQuotas(0, 0, 10).stream()
+                .filter(quota -> quota.requestId() == offerId)
+                .map(PostingQuota::state)
+                .findAny();
+    }
+}
