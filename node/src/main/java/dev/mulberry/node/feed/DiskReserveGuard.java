@@ -33,7 +33,7 @@ final class DiskReserveGuard {
 
     /** Returns whether a command that is exempt from refusals for load may be proposed. */
     boolean admitCommand(int accountId, DirectBuffer command) {
-        if (!shard.getNodeContext().isDiskNearlyFull()) {
+        if (!shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())) {
             if (!ineffectiveCancelCounts.isEmpty() || !massCancelCounts.isEmpty()) {
                 ineffectiveCancelCounts.clear();
                 massCancelCounts.clear();
