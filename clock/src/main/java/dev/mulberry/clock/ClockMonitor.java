@@ -27,6 +27,9 @@ public final class ClockMonitor {
     /** A slower probe is too uncertain to let any clock pass the check. */
     private static final long MAX_ROUND_TRIP_NANOS = 2 * ClockGuard.MAX_OFFSET_NANOS;
 
+    /** Servers of similar precision must not make the source alternate between NTP and holdover. */
+    private static final long MIN_HOLDOVER_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final int localNodeId;
     private final TimeSource timeSource;
     private final NtpSamples ntpSamples;
@@ -105,7 +108,7 @@ public final class ClockMonitor {
      */
     private boolean adoptNtpMedian(List<Integer> siteNodeIds, long nowNanos) {
         TimeEstimate measured = ntpSamples.findMedian(nowNanos, reference);
-        if (measured == null) {
+        if (measured == null || isHoldoverMorePrecise(measured, findHoldover(siteNodeIds, nowNanos))) {
             return false;
         }
         reference = measured;
@@ -114,6 +117,13 @@ public final class ClockMonitor {
         long distanceNanos = siteMedian == null ? 0 : Math.abs(measured.timeNanos() - siteMedian.timeNanos());
         publishReference(measured, distanceNanos, ReferenceSource.NTP);
         return true;
+    }
+
+    /** Once a precise server is lost, an imprecise one sets the median's uncertainty. That must be no worse than the loss of both. */
+    private static boolean isHoldoverMorePrecise(TimeEstimate measured, @Nullable TimeEstimate holdover) {
+        return holdover != null
+                && holdover.uncertaintyNanos() + MIN_HOLDOVER_GAIN_NANOS < measured.uncertaintyNanos()
+                && Math.abs(holdover.timeNanos() - measured.timeNanos()) <= measured.uncertaintyNanos();
     }
 
     private boolean adoptSiteMedian(long nowNanos) {

@@ -3,8 +3,12 @@ package dev.mulberry.clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** Clock monitors that probe each other in virtual time, 70 ms apart between sites. Nodes are named a1, b2 and so on. */
 final class ClockCluster {
@@ -19,6 +23,8 @@ final class ClockCluster {
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
     private final List<Node> nodes = new ArrayList<>();
     private final List<List<Integer>> nodeIdsBySite = new ArrayList<>();
+    private final Map<Integer, Long> uncertaintyNanosByNtpServer = new HashMap<>();
+    private final Set<Integer> stoppedNtpServers = new HashSet<>();
     private long trueNanos = START_NANOS;
     private long taskCount;
     private long replyLagNanos;
@@ -94,7 +100,11 @@ final class ClockCluster {
             }
             for (int index = 0; isNtpReachable && index < ntpOffsetsMillis.length; index++) {
                 long serverNanos = trueNanos + ntpOffsetsMillis[index] * MILLISECOND_NANOS;
-                ntpSamples.recordSample(index, new TimeEstimate(getMonotonicNanos(), serverNanos, MILLISECOND_NANOS));
+                long uncertaintyNanos = uncertaintyNanosByNtpServer.getOrDefault(index, MILLISECOND_NANOS);
+                if (!stoppedNtpServers.contains(index)) {
+                    ntpSamples.recordSample(
+                            index, new TimeEstimate(getMonotonicNanos(), serverNanos, uncertaintyNanos));
+                }
             }
             monitor.updateReference(nodeIdsBySite);
             nodes.stream()
@@ -171,6 +181,14 @@ final class ClockCluster {
             node.ntpOffsetsMillis = serverOffsetsMillis;
             node.restartProcess();
         }
+    }
+
+    void setNtpUncertainty(int serverIndex, Duration uncertainty) {
+        uncertaintyNanosByNtpServer.put(serverIndex, uncertainty.toNanos());
+    }
+
+    void stopNtpServer(int serverIndex) {
+        stoppedNtpServers.add(serverIndex);
     }
 
     void advanceTime(Duration duration) {

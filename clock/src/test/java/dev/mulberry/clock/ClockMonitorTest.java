@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockMonitorTest {
     private static final long[] SPREAD = {-300, 0, 300};
@@ -125,6 +126,55 @@ class ClockMonitorTest {
 
         assertThat(cluster.getFailingNodes()).containsExactly("c1", "c2", "c3");
         assertThat(cluster.getNode("a1").guard.getStatus().source()).isEqualTo(ReferenceSource.TWO_SITES);
+    }
+
+    @Test
+    void withNtpServersTwoSites600MillisecondsApartStampIndefinitelyAndAfterARestart() {
+        cluster = new ClockCluster(FAST, SLOW, EXACT);
+        cluster.isolateSite('c');
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.restartWithNtpServers(0, 0, 0);
+            cluster.advanceTime(ofSeconds(1));
+
+            assertFailingThroughout(Duration.ofHours(3));
+        }
+    }
+
+    @Test
+    void withNtpServersALegalOutlierStamps() {
+        cluster = new ClockCluster(FAST, SLOW, SLOW);
+        cluster.restartWithNtpServers(0, 0, 0);
+        cluster.advanceTime(ofSeconds(1));
+
+        assertFailingThroughout(ofMinutes(10));
+    }
+
+    @Test
+    void oneImpreciseAndOneStoppedNtpServerLeaveAFullHoldover() {
+        cluster = new ClockCluster(EXACT, EXACT, EXACT);
+        cluster.restartWithNtpServers(0, 0, 0);
+        cluster.setNtpUncertainty(2, ofSeconds(1));
+        cluster.advanceTime(ofSeconds(2));
+
+        cluster.stopNtpServer(0);
+
+        assertFailingThroughout(ofMinutes(10));
+        cluster.getNode("a2").restartProcess();
+        cluster.advanceTime(ofSeconds(2));
+        assertFailingThroughout(ofMinutes(140));
+        cluster.getNode("a1").setOffsetMillis(501);
+        assertFailingThroughout(ofSeconds(5), "a1");
+    }
+
+    @Test
+    @ExpectedToFail("No clock of the site shows the suspension, and the other sites' replies take a round trip")
+    void siteThatResumesWithFrozenClocksStampsNothing() {
+        startCluster(EXACT, EXACT, EXACT);
+        cluster.advanceTime(Duration.ofMillis(1_100));
+
+        cluster.suspendSite('b', ofMinutes(1));
+
+        assertThat(cluster.getFailingNodes()).containsExactly("b1", "b2", "b3");
     }
 
     /** The probes of this cluster equal those of (+300, -300), so neither pair may stamp without a third clock. */
