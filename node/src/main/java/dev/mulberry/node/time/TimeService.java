@@ -1,5 +1,6 @@
 package dev.mulberry.node.time;
 
+import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.ClockMonitor;
 import dev.mulberry.clock.ClockReading;
 import dev.mulberry.clock.ClockStatus;
@@ -37,10 +38,14 @@ public final class TimeService implements LoopService {
     /** Used while the node may not stamp, since a first or a more precise sample may be all that it lacks. */
     private static final long FAST_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A new process fails the check until its peers or NTP servers answer. Within this time, only a certain offset is reported. */
+    private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final NodeContext node;
     private final LoopContext loop;
     private final ClockMonitor monitor;
     private final long processNonce;
+    private final long startNanos;
     private final LongAdder checkFailureCounter;
 
     private final MutableDirectBuffer output = new ExpandableArrayBuffer();
@@ -53,12 +58,14 @@ public final class TimeService implements LoopService {
 
     private long nextProbeNanos;
     private boolean mayStamp;
+    private boolean hasReportedStatus;
 
     public TimeService(NodeContext node, LoopContext loop, NtpSamples ntpSamples) {
         this.node = node;
         this.loop = loop;
         this.monitor = new ClockMonitor(node.getNodeId(), loop.getTimeSource(), ntpSamples, node.getClockGuard());
         this.processNonce = loop.getRandom().nextLong();
+        this.startNanos = loop.getTimeSource().getMonotonicNanos();
         this.checkFailureCounter = node.getCounters().getCounter("clock_check_failures");
     }
 
@@ -129,9 +136,10 @@ public final class TimeService implements LoopService {
 
     private void reportStatusChange() {
         ClockStatus status = node.getClockGuard().getStatus();
-        if (status.mayStamp() == mayStamp) {
+        if (hasReportedStatus ? status.mayStamp() == mayStamp : !isConclusive(status)) {
             return;
         }
+        hasReportedStatus = true;
         mayStamp = status.mayStamp();
         if (mayStamp) {
             LOG.info("The clock check passes: {}", status);
@@ -139,6 +147,12 @@ public final class TimeService implements LoopService {
             checkFailureCounter.increment();
             LOG.warn("The clock check fails, so this node stamps no events: {}", status);
         }
+    }
+
+    private boolean isConclusive(ClockStatus status) {
+        return status.mayStamp()
+                || Math.abs(status.offsetNanos()) - status.uncertaintyNanos() > ClockGuard.MAX_OFFSET_NANOS
+                || loop.getTimeSource().getMonotonicNanos() - startNanos >= STARTUP_TIMEOUT_NANOS;
     }
 
     private void sendOutput(int destination, int length) {

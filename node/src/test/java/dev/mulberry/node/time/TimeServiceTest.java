@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -57,6 +58,30 @@ class TimeServiceTest {
         assertThat(nodesById.values()).noneMatch(node -> node.guard.mayStamp());
         advanceMillis(101);
         assertThat(nodesById.values()).allMatch(node -> node.guard.mayStamp());
+    }
+
+    @Test
+    void onlyTheNodeThatStartsWithABadClockCountsAFailure() {
+        TestNode fastNode = new TestNode(1, 2_000);
+        nodesById.put(1, fastNode);
+
+        advanceMillis(300);
+        assertThat(fastNode.failureCounter.sum()).isOne();
+        advanceMillis(1_000);
+
+        assertThat(nodesById.values()).allMatch(node -> node.failureCounter.sum() == (node.equals(fastNode) ? 1 : 0));
+    }
+
+    @Test
+    void nodeWithoutReferenceTimeCountsAFailureAfterTheStartupTimeout() {
+        TestNode node = nodesById.get(1);
+        nodesById.values().retainAll(List.of(node));
+        node.isSending = false;
+
+        advanceMillis(29_000);
+        assertThat(node.failureCounter.sum()).isZero();
+        advanceMillis(2_000);
+        assertThat(node.failureCounter.sum()).isOne();
     }
 
     @Test
@@ -113,6 +138,7 @@ class TimeServiceTest {
         private final long offsetMillis;
         private final ClockGuard guard = new ClockGuard(this);
         private final TimeService service;
+        private final LongAdder failureCounter;
         private boolean isSending = true;
 
         TestNode(int nodeId, long offsetMillis) {
@@ -123,6 +149,7 @@ class TimeServiceTest {
                     new NodeSettings(1, 1, 1 << 20, 1),
                     guard,
                     ReferenceData.createInitial(3, SecretHash.hashSecret(Secrets.generateSecret())));
+            failureCounter = node.getCounters().getCounter("clock_check_failures");
             service = new TimeService(
                     node,
                     new FixedLoopContext(Address.ofControl(nodeId), this, this, new ManualExecutor(), random),
