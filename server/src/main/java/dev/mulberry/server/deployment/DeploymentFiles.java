@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.ClusterCredentials;
@@ -31,6 +32,7 @@ public final class DeploymentFiles {
     /** Creates or updates {@code outputDirectory}, keeping its credentials. Returns the configuration found there. */
     public static ClusterConfiguration writeFiles(Path clusterFile, Path outputDirectory) throws IOException {
         ClusterConfiguration requested = ClusterConfiguration.read(clusterFile);
+        requireNtpServersIfNew(requested, outputDirectory);
         Path file = DurableFiles.createDirectories(outputDirectory).resolve(ClusterConfiguration.FILE_NAME);
         ClusterConfiguration previous = Files.exists(file) ? ClusterConfiguration.read(file) : requested;
         List<ClusterConfiguration> earlierRuns = Files.exists(file) ? readEarlierRuns(previous) : List.of();
@@ -74,6 +76,32 @@ public final class DeploymentFiles {
     public static boolean isAddedNode(ClusterConfiguration cluster, NodeConfiguration node) {
         return Files.exists(cluster.file().resolveSibling(ADDED_FILE_NAME))
                 || Files.exists(getNodeDirectory(cluster, node).resolve(ADDED_FILE_NAME));
+    }
+
+    /** The cluster file may already be in {@code outputDirectory}, so it is the authority's certificate that shows an earlier run. */
+    private static void requireNtpServersIfNew(ClusterConfiguration requested, Path outputDirectory) {
+        if (requested.ntpServers().isEmpty()
+                && requested.topology().getSiteCount() > 1
+                && !Files.exists(outputDirectory.resolve(
+                        requested.getAuthorityCertificateFile().getFileName()))
+                && !hasSingleHost(requested)) {
+            throw new ConfigurationException(requested.file()
+                    + ": a new cluster of several sites needs cluster.ntp_servers. Without an outside time source, the nodes"
+                    + " cannot tell which site's clock is wrong, so a site can stop filling although every clock is within"
+                    + " 300 ms. List three or more NTP servers that every node can reach");
+        }
+    }
+
+    private static boolean hasSingleHost(ClusterConfiguration cluster) {
+        List<String> hosts = cluster.nodes().stream()
+                .map(node -> node.addresses().host())
+                .distinct()
+                .toList();
+        return hosts.size() == 1
+                || cluster.nodes().stream()
+                        .map(node -> node.addresses().getClientAddress())
+                        .allMatch(address ->
+                                !address.isUnresolved() && address.getAddress().isLoopbackAddress());
     }
 
     /** The operator may have edited the file of {@code output} itself. Each node's copy still shows the last run. */
