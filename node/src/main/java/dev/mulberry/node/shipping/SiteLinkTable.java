@@ -8,11 +8,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 
 /** The link statuses of the shards that a node leads. Shard loops publish them, and any thread may read. */
 public final class SiteLinkTable {
     /** The name under which a node's status lists {@link #getStatuses}. */
     public static final String STATUS_SECTION = "site_links";
+
+    private static final long MAX_ROUND_TRIP_SECONDS = 1;
 
     private final Map<Integer, List<SiteLinkStatus>> statusesByShard = new ConcurrentSkipListMap<>();
 
@@ -39,13 +42,21 @@ public final class SiteLinkTable {
         statusesByShard.put(shardId, statuses);
     }
 
+    private static Optional<String> describeSlowLink(SiteLinkStatus status, String site) {
+        return status.route() == SiteLinkStatus.Route.DIRECT
+                        && status.roundTripNanos() > TimeUnit.SECONDS.toNanos(MAX_ROUND_TRIP_SECONDS)
+                ? Optional.of("have a round trip of over " + MAX_ROUND_TRIP_SECONDS + " s to site " + site
+                        + ", which delays cancels and confirmations. Check the link's bandwidth.")
+                : Optional.empty();
+    }
+
     private static Optional<String> describeProblem(SiteLinkStatus status) {
         String site = NodeId.formatSiteName(status.site());
         return switch (status.condition()) {
             case HEALTHY ->
                 status.route() == SiteLinkStatus.Route.RELAYED
                         ? Optional.of("reach site " + site + " only through the third site. Repair the direct link.")
-                        : Optional.empty();
+                        : describeSlowLink(status, site);
             case UNREACHABLE ->
                 Optional.of(
                         status.route() == SiteLinkStatus.Route.NONE

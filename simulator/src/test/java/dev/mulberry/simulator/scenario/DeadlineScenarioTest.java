@@ -118,6 +118,8 @@ class DeadlineScenarioTest extends Scenario {
 
     @Test
     void heartbeatsThatWaitedInAQueueAreNoContact() {
+        // The first placement round moves the leaders, and a new leader would see the slow link as a cut.
+        runForMillis(12_000);
         postWithTimeout(2000);
 
         for (int delayMillis = 100; delayMillis <= 5000; delayMillis += 100) {
@@ -126,6 +128,8 @@ class DeadlineScenarioTest extends Scenario {
         }
 
         assertThat(listEvents("b", EventType.SUSPENDED)).isNotEmpty();
+        assertThat(awaitLeader("b").getNode().getSiteLinks().listProblems())
+                .anyMatch(problem -> problem.contains("round trip"));
         assertThat(buyRepeatedly(1000)).isZero();
     }
 
