@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Raft repairs a replica with an old disk from the others, but cannot tell whether all of them are old. It only knows
  * that all have restarted. The leader then logs no event until each other site that is not retired has answered that it
- * holds no more of this site's origin log than the leader does, and the site's other shards have the same answer ({@link
+ * holds no more of this site's origin log than the leader does, and the site's other shards have the same answer ({@code
  * SiteRollbackCheck}). An ordinary failover needs no other site.
  */
 final class RollbackCheck {

@@ -1,6 +1,5 @@
-package dev.mulberry.node.shipping;
+package dev.mulberry.node.control;
 
-import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
@@ -10,7 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects from the site's nodes which shards have passed their {@link RollbackCheck}. A shard that was idle since a backup
+ * Collects from the site's nodes which shards have passed their rollback check. A shard that was idle since a backup
  * passes on that backup. If it then logged an event, neither the backup nor the current disks would hold the site's logs.
  *
  * <p>The results are kept in memory, so a restart of the whole site discards them. Confined to the control loop.
