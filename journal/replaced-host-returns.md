@@ -22,7 +22,9 @@ own, so a clock that was set back needs no operator. If no process answers at th
 an old disk, and counts toward the minority of stale disks. Other sites do not compare generations.
 
 **Tests.** `ReplacedHostScenarioTest`, `DuplicateProcessTest`, and the simulator's fault `replaced_host_returns`, which leaves the
-address check out. 1,000 seeds passed with 276 such faults.
+address check out. 1,500 seeds passed with 425 such faults.
+In one of them, a stalled link delivered a table late to a node whose clock had been set back. It took its predecessor for a later
+process, exited, and recovered at its next start.
 
 **Cost.** Transport version 4. One more handshake for each restarted peer, or 3 s once if its address drops packets. A few
 volatile reads per message.
