@@ -15,9 +15,11 @@ and break programs that read an id as a time, the FIX gateway among them. A resi
 A random first residue was the first version; it left one in 64 pairs of new processes exposed.
 The clock offset that followed a faster process is gone: two processes would raise each other's offset with every burst.
 
+Each account first had a sequence of its own. Two accounts of one process then drew equal ids, which the audit showed; they now share one.
+
 **Test.** `RequestIdsTest`, `RequestIdSlotScenarioTest` and `RequestHandleTest`. The simulator demands that the matcher accepts every true answer.
 
-**Cost.** A lock and a binary search per report. Ids rise per account, no longer per process, and lead the clock by up to 100 ms in a burst.
-A process above 15,625 ids/s of one account also uses the residues that it has not seen in use.
+**Cost.** A lock and a binary search per report. Ids lead the clock by up to 100 ms in a burst.
+A process above 15,625 ids/s also uses the residues that it has not seen in use.
 Two processes get one residue if a node's rotation (seven logons, with nine nodes) lies between them. They can then collide until either has received a report
 of the other. If their requests also agree in all that a report shows, both get the one outcome.

@@ -108,10 +108,11 @@ class VenueSessionTest {
         runSuccessfully("accounts load " + writeFile("pension.csv", "account,role,secret\npension,trader," + SECRET));
         String order =
                 "order LIMITED --side buy --price 1 --quantity 10 --request-id 7" + asTrader.replace("fund", "pension");
-        runSuccessfully(order);
+        String firstAnswer = runSuccessfully(order);
         runSuccessfully("accounts limit pension --max-quantity 9");
 
-        assertFails(order, "OUTCOME_UNKNOWN");
+        assertThat(runSuccessfully(order)).isEqualTo(firstAnswer);
+        assertFails(order.replace("--request-id 7", "--request-id 8"), "OUTCOME_UNKNOWN");
     }
 
     @Test

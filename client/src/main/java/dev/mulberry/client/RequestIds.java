@@ -40,15 +40,22 @@ final class RequestIds {
 
     private static final Map<Integer, RequestIds> INSTANCES_BY_ACCOUNT_ID = new ConcurrentHashMap<>();
 
+    private static final Sequence PROCESS_SEQUENCE = new Sequence();
+
+    /** The state that all accounts of a process share, so that its ids rise across them. Guarded by its own lock. */
+    static final class Sequence {
+        private long lastId;
+
+        /** What {@link #lastId} would be without the ids of other processes, which may themselves follow this one's. */
+        private long burstEndMicros;
+    }
+
+    private final Sequence sequence;
     private final LongSupplier microsClock;
     private final RandomGenerator random;
     private final long[] highestForeignIdsBySlot = new long[SLOT_COUNT];
     private long highestFollowedId;
     private int slot;
-    private long lastId;
-
-    /** What {@link #lastId} would be without the ids of other processes, which may themselves follow this one's. */
-    private long burstEndMicros;
 
     /** The generated ids above {@link #highestEvictedId}, in ascending order. */
     private long[] recentIds = new long[16];
@@ -59,7 +66,8 @@ final class RequestIds {
     /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
     private final long minClockId;
 
-    RequestIds(LongSupplier microsClock, RandomGenerator random, int firstSlot) {
+    RequestIds(Sequence sequence, LongSupplier microsClock, RandomGenerator random, int firstSlot) {
+        this.sequence = sequence;
         this.microsClock = microsClock;
         this.random = random;
         slot = firstSlot < SLOT_COUNT ? firstSlot : random.nextInt(SLOT_COUNT);
@@ -70,32 +78,44 @@ final class RequestIds {
         return INSTANCES_BY_ACCOUNT_ID.computeIfAbsent(
                 logon.accountId(),
                 unused -> new RequestIds(
+                        PROCESS_SEQUENCE,
                         RequestIds::readClockMicros,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         logon.requestIdSlot()));
     }
 
     /** Returns an id that is at least as high as all generated so far, and below all later ones. */
-    synchronized long getBoundaryId() {
-        lastId = Math.max(lastId, microsClock.getAsLong());
-        return lastId;
+    long getBoundaryId() {
+        synchronized (sequence) {
+            sequence.lastId = Math.max(sequence.lastId, microsClock.getAsLong());
+            return sequence.lastId;
+        }
     }
 
     synchronized long generateId() {
         long nowMicros = microsClock.getAsLong();
-        boolean usesFreeSlots = burstEndMicros - nowMicros > MAX_BURST_MICROS;
-        long previousId = Math.max(lastId, Math.max(nowMicros, highestFollowedId));
-        lastId = previousId + 1;
-        while (getSlot(lastId) != slot
-                && !(usesFreeSlots && highestForeignIdsBySlot[getSlot(lastId)] < nowMicros - SLOT_TIMEOUT_MICROS)) {
-            lastId++;
-        }
-        burstEndMicros = Math.max(burstEndMicros, nowMicros) + lastId - previousId;
+        long requestId = advanceSequence(nowMicros);
         if (recentIdCount == recentIds.length) {
             evictIdsBelow(nowMicros - RETENTION_MICROS);
         }
-        recentIds[recentIdCount++] = lastId;
-        return lastId;
+        recentIds[recentIdCount++] = requestId;
+        return requestId;
+    }
+
+    private long advanceSequence(long nowMicros) {
+        synchronized (sequence) {
+            boolean usesFreeSlots = sequence.burstEndMicros - nowMicros > MAX_BURST_MICROS;
+            long previousId = Math.max(sequence.lastId, Math.max(nowMicros, highestFollowedId));
+            long requestId = previousId + 1;
+            while (getSlot(requestId) != slot
+                    && !(usesFreeSlots
+                            && highestForeignIdsBySlot[getSlot(requestId)] < nowMicros - SLOT_TIMEOUT_MICROS)) {
+                requestId++;
+            }
+            sequence.burstEndMicros = Math.max(sequence.burstEndMicros, nowMicros) + requestId - previousId;
+            sequence.lastId = requestId;
+            return requestId;
+        }
     }
 
     void recordReportedId(long requestId) {

@@ -74,7 +74,7 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns an id above all earlier ones of the account. It follows the wall clock in microseconds, so ids also rise across restarts.
+     * Returns an id above all earlier ones of this process. It follows the wall clock in microseconds, so ids also rise across restarts.
      * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
      * Processes of one account avoid each other's ids, once they have received each other's reports.
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.

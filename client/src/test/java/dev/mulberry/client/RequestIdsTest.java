@@ -2,6 +2,8 @@ package dev.mulberry.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.protocol.AccountRole;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,8 +23,11 @@ class RequestIdsTest {
     @CsvSource({"2,0", "30,0", "8,300000", "4,7000000"})
     void processesThatReceiveEachOthersReportsGenerateDistinctIds(int processCount, long clockOffsetMicros) {
         List<RequestIds> processes = IntStream.range(0, processCount)
-                .mapToObj(index ->
-                        new RequestIds(() -> nowMicros + index * clockOffsetMicros, random, /* firstSlot= */ 0))
+                .mapToObj(index -> new RequestIds(
+                        new RequestIds.Sequence(),
+                        () -> nowMicros + index * clockOffsetMicros,
+                        random,
+                        /* firstSlot= */ 0))
                 .toList();
         generateIds(processes, 2_000);
 
@@ -32,8 +37,18 @@ class RequestIdsTest {
     }
 
     @Test
+    void idsRiseAcrossTheAccountsOfOneProcess() {
+        List<Long> ids = IntStream.range(0, 1_000)
+                .mapToObj(index -> new LogonDetails(index % 10, AccountRole.TRADER, 1, 3, 1, index % 2))
+                .map(logon -> RequestIds.getForAccount(logon).generateId())
+                .toList();
+
+        assertThat(ids).doesNotHaveDuplicates().isSorted();
+    }
+
+    @Test
     void idsStayNearTheClockAtHalfAMillionPerSecond() {
-        RequestIds busyProcess = new RequestIds(() -> nowMicros, random, /* firstSlot= */ 0);
+        RequestIds busyProcess = new RequestIds(new RequestIds.Sequence(), () -> nowMicros, random, /* firstSlot= */ 0);
         long foreignId = nowMicros - 1;
         busyProcess.recordReportedId(foreignId);
 
