@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
+import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.deployment.NativeLibraries;
 import dev.mulberry.storage.file.DurableFiles;
@@ -66,6 +67,7 @@ final class FixCommand implements Callable<Integer> {
                 cluster.getAuthorityCertificateFile(),
                 SiteSelection.getAddresses(cluster, site.getSite()),
                 Duration.ofMillis(cancelOnDisconnectMillis));
+        AsyncLogStream.wrapStandardError();
         try (FixGateway gateway = FixGateway.start(settings)) {
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"
                     + gateway.getListenAddress().getPort());

@@ -84,8 +84,12 @@ public final class ServerProcess {
         new ServerProcess(Path.of(arguments[0]), arguments[1]).runNode(new SystemTimeSource());
     }
 
-    /** Makes an exception on any thread end the process, so that a node never runs with a thread missing. */
+    /**
+     * Makes an exception on any thread end the process, so that a node never runs with a thread missing. For the same reason, no thread
+     * may block on the log's output.
+     */
     public static void exitOnUncaughtException() {
+        AsyncLogStream.wrapStandardError();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> exitOnFailure(failure));
     }
 
@@ -289,6 +293,7 @@ public final class ServerProcess {
             LOGGER.atError()
                     .setCause(misconfigured ? null : failure)
                     .log("stopping the node: {}", failure.getMessage());
+            AsyncLogStream.drainStandardError();
         } finally {
             Runtime.getRuntime().halt(misconfigured ? CONFIGURATION_EXIT_STATUS : FAILURE_EXIT_STATUS);
         }

@@ -1,0 +1,13 @@
+# A log pipe that nobody read stopped a node's control loop
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** The node filled after `halt` had exited with 0, stayed ready, and ignored SIGTERM.
+
+**Cause.** The logger wrote to standard error on the calling thread, under one lock.
+
+**Fix.** In a node and in the FIX gateway, standard error is a 1 MiB buffer that its own thread writes. An exit waits at most 500 ms for it.
+
+**Test.** `AsyncLogStreamTest`.
+
+**Cost.** Lines beyond the buffer are dropped, and the log says how many bytes. SIGKILL can lose the last lines.
