@@ -7,7 +7,7 @@
   Queries are outside the subscription: the gateway repeats each step until it is answered.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.feed.codec" id="5"
-                   version="2" byteOrder="littleEndian">
+                   version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -159,5 +159,23 @@
       <field name="position" id="8" type="int64"/>
       <data name="event" id="9" type="Bytes"/>
     </group>
+  </sbe:message>
+
+  <!-- Between the gateway loops of a site, when one of them cannot reach a shard's leader. -->
+  <sbe:message name="RouteRequest" id="30" sinceVersion="3">
+    <field name="shard" id="1" type="uint8"/>
+  </sbe:message>
+
+  <!-- The sender reaches the leader directly. -->
+  <sbe:message name="RouteOffer" id="31" sinceVersion="3">
+    <field name="shard" id="1" type="uint8"/>
+    <field name="leaderNodeId" id="2" type="int32"/>
+    <field name="term" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Followed by one whole message to or from the shard at shardAddress. -->
+  <sbe:message name="Forwarded" id="32" sinceVersion="3">
+    <field name="shardAddress" id="1" type="int32"/>
+    <field name="fromShard" id="2" type="flag"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -184,6 +184,15 @@ public final class FeedService implements ShardService {
         return shard.isLeader() && shard.getRaftGroup().getTerm() == term;
     }
 
+    /** A loop that changes its route has another address. A delayed batch of the old route must not run a command that was refused since. */
+    private void closePredecessors(long subscriptionId) {
+        for (Subscription open : openSubscriptions) {
+            if (UsedSubscriptionIds.isSuccessor(subscriptionId, open.getId())) {
+                open.close();
+            }
+        }
+    }
+
     private void onRequestBatch(int gatewayAddress, RequestBatchDecoder batch) {
         long subscriptionId = batch.subscriptionId();
         Subscription subscription = subscriptionsByGateway.get(gatewayAddress);
@@ -191,6 +200,7 @@ public final class FeedService implements ShardService {
             if (subscription != null) {
                 subscription.close();
             }
+            closePredecessors(subscriptionId);
             subscription = new Subscription(shard, history, gatewayAddress, subscriptionId);
             subscriptionsByGateway.put(gatewayAddress, subscription);
             openSubscriptions.add(subscription);

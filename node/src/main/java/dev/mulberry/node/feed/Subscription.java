@@ -57,6 +57,10 @@ final class Subscription {
         addClosedLogs();
     }
 
+    long getId() {
+        return id;
+    }
+
     int getGatewayAddress() {
         return gatewayAddress;
     }

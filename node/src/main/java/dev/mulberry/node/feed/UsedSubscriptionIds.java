@@ -16,6 +16,11 @@ final class UsedSubscriptionIds {
     /** In the order of their use. */
     private final LongArrayList newestIds = new LongArrayList();
 
+    /** Returns whether the loop that used {@code earlierId} has used {@code id} after it. */
+    static boolean isSuccessor(long id, long earlierId) {
+        return id - earlierId > 0 && id - earlierId < ID_RANGE;
+    }
+
     /** Records {@code id}, unless its loop has already used it or a later one. */
     boolean tryUseId(long id) {
         for (int index = newestIds.size() - 1; index >= 0; index--) {
@@ -23,7 +28,7 @@ final class UsedSubscriptionIds {
             if (distance > -ID_RANGE && distance <= 0) {
                 return false;
             }
-            if (distance > 0 && distance < ID_RANGE) {
+            if (isSuccessor(id, newestIds.getLong(index))) {
                 newestIds.removeAt(index);
             }
         }

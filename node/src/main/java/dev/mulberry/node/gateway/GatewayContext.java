@@ -40,6 +40,7 @@ final class GatewayContext {
     private final Pacer pacer;
     private final NodeContext node;
     private final LoopContext loop;
+    private final LeaderRouter router;
     private final FillTimer fillTimer;
     private long pollNumber;
     private long channelsToPoll;
@@ -49,6 +50,7 @@ final class GatewayContext {
         this.node = node;
         this.pacer = new Pacer(BATCH_INTERVAL_NANOS, BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
         this.loop = loop;
+        router = new LeaderRouter(node, loop);
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
         for (ClientResource resource : ClientResource.values()) {
             memoryLimits.put(resource, new MemoryLimit(resource, node.getSettings()));
@@ -160,7 +162,11 @@ final class GatewayContext {
     }
 
     boolean sendMessage(int destination, BatchWriter message) {
-        return loop.getTransport().send(loop.getAddress(), destination, message.getBuffer(), 0, message.getLength());
+        return router.sendToLeader(destination, message.getBuffer(), message.getLength());
+    }
+
+    LeaderRouter getRouter() {
+        return router;
     }
 
     FillTimer getFillTimer() {

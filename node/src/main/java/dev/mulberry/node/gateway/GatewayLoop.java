@@ -98,26 +98,38 @@ public final class GatewayLoop implements ClientAcceptor {
         int schemaId = MessageHeaders.getSchemaId(buffer, offset, length);
         if (schemaId == operatorRelay.getSchemaId()) {
             operatorRelay.onMessage(source, destination, buffer, offset, length);
-        } else if (Address.getRole(source) == LoopRole.SHARD && Address.getIndex(source) < channels.size()) {
-            ShardChannel channel = channels.get(Address.getIndex(source));
-            // An announcement is no answer: it also reaches a node that cannot send.
-            if (schemaId == FeedBatchDecoder.SCHEMA_ID
-                    && Address.getNodeId(source) != context.getNode().getNodeId()) {
-                heartbeats.onPeerMessage();
-            }
+        } else if (Address.getRole(source) == LoopRole.GATEWAY && schemaId == FeedBatchDecoder.SCHEMA_ID) {
             try {
-                if (schemaId == FeedBatchDecoder.SCHEMA_ID) {
-                    onFeedMessage(channel, reader.openBatch(buffer, offset, length));
-                } else if (schemaId == LeaderAnnouncementDecoder.SCHEMA_ID
-                        && reader.openBatch(buffer, offset, length) == LeaderAnnouncementDecoder.TEMPLATE_ID) {
-                    channel.onLeaderAnnounced(
-                            Address.getNodeId(source),
-                            reader.decode(announcement).term());
-                }
+                context.getRouter().onGatewayMessage(source, buffer, offset, length, channels, this::onShardMessage);
             } catch (MalformedFrameException e) {
                 LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
-                channel.resubscribe();
             }
+        } else if (Address.getRole(source) == LoopRole.SHARD
+                && Address.getIndex(source) < channels.size()
+                && !context.getRouter().forwardFromLeader(source, destination, buffer, offset, length)) {
+            onShardMessage(source, buffer, offset, length);
+        }
+    }
+
+    private void onShardMessage(int source, DirectBuffer buffer, int offset, int length) {
+        int schemaId = MessageHeaders.getSchemaId(buffer, offset, length);
+        ShardChannel channel = channels.get(Address.getIndex(source));
+        // An announcement is no answer: it also reaches a node that cannot send.
+        if (schemaId == FeedBatchDecoder.SCHEMA_ID
+                && Address.getNodeId(source) != context.getNode().getNodeId()) {
+            heartbeats.onPeerMessage();
+        }
+        try {
+            if (schemaId == FeedBatchDecoder.SCHEMA_ID) {
+                onFeedMessage(channel, reader.openBatch(buffer, offset, length));
+            } else if (schemaId == LeaderAnnouncementDecoder.SCHEMA_ID
+                    && reader.openBatch(buffer, offset, length) == LeaderAnnouncementDecoder.TEMPLATE_ID) {
+                channel.onLeaderAnnounced(
+                        Address.getNodeId(source), reader.decode(announcement).term());
+            }
+        } catch (MalformedFrameException e) {
+            LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
+            channel.resubscribe();
         }
     }
 
@@ -133,6 +145,7 @@ public final class GatewayLoop implements ClientAcceptor {
         long deadlineNanos = Math.min(operatorRelay.poll(), sessions.sweepSessions(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, books.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, queryRouter.poll(nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, context.getRouter().poll(nowNanos, channels));
         // Commands go first, because each write to a client takes microseconds.
 
         if (nowNanos >= context.getPacer().getNextBatchNanos()) {

@@ -131,13 +131,14 @@ final class ShardChannel {
         if (announcedTerm > term) {
             leaderNodeId = nodeId;
             term = announcedTerm;
+            context.getRouter().resetRoute(shardId);
             resubscribe();
             lastSendNanos = Long.MIN_VALUE;
         }
     }
 
     void onPeerDisconnected(int nodeId) {
-        if (nodeId == leaderNodeId) {
+        if (nodeId == leaderNodeId && context.getRouter().isDirect(shardId)) {
             if (isEstablished()) {
                 context.getElectionGate().onLeaderDisconnected(shardId, context.getNowNanos());
             }
@@ -174,6 +175,7 @@ final class ShardChannel {
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
         long nowNanos = context.getNowNanos();
         reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);
+        context.getRouter().recordAnswer(shardId, nowNanos);
         commands.onBatchEnd(header.appliedCommandNumber(), nowNanos);
         answerDeadlineNanos = Loop.NO_DEADLINE;
         context.requestChannelPoll(shardId);
