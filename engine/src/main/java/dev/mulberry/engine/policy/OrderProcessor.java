@@ -13,6 +13,8 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.protocol.Side;
 
 /** Takes each order from its first match to its end, and schedules the steps of waiting orders, grants and parking. */
 public final class OrderProcessor {
@@ -42,6 +44,9 @@ public final class OrderProcessor {
     private final Policies policies;
     private final QuotaMover mover;
 
+    /** By instrument, the resume count at which {@link #reviewAfterResume} last ran. */
+    private final IntMap reviewedResumeCounts;
+
     public OrderProcessor(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
@@ -49,6 +54,7 @@ public final class OrderProcessor {
         this.orders = orders;
         this.policies = policies;
         this.mover = mover;
+        reviewedResumeCounts = new IntMap(state.store(), "orderProcessor.reviewedResumeCounts");
         SearchLimit search = new SearchLimit(state);
         Matcher matcher = new Matcher(state, log, search, this::onLocalFill);
         QuotaRequester quotaRequester = new QuotaRequester(state, log, orders, policies, mover, search);
@@ -59,6 +65,20 @@ public final class OrderProcessor {
         executor = new OrderExecutor(state, log, orders, matcher, quotaRequester, mover, search, protection);
         reviewer = new BookReviewer(state, orders, executor);
         version3Rules = new Version3OrderRules(state, log, orders, matcher, quotaRequester, mover);
+    }
+
+    /**
+     * Gives an instrument's waiting orders what amends and imports have made available during a halt. It precedes a new order, because
+     * the scan that follows a resume takes many entries to reach the books. The shard must be able to fill.
+     */
+    public void reviewAfterResume(int instrumentId) {
+        int resumeCount = state.controls().getResumeCount();
+        if (resumeCount == 0 || reviewedResumeCounts.get(instrumentId) == resumeCount) {
+            return;
+        }
+        reviewedResumeCounts.put(instrumentId, resumeCount);
+        reviewWaitingOrders(state.books().findBook(instrumentId, Side.BUY));
+        reviewWaitingOrders(state.books().findBook(instrumentId, Side.SELL));
     }
 
     /** Runs a new, valid order. */
@@ -167,6 +187,12 @@ public final class OrderProcessor {
     private void recordOrder(int book, int site, long quantity) {
         policies.getForecast().recordOrder(book, site, quantity);
         reserveAllocator.onOrder(book, quantity);
+    }
+
+    private void reviewWaitingOrders(int book) {
+        if (book != NO_ROW && state.books().hasWaitingOrders(book)) {
+            reviewBook(book);
+        }
     }
 
     private void reviewBook(int book) {

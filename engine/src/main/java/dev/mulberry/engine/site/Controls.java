@@ -8,6 +8,8 @@ import dev.mulberry.engine.state.StateStore;
 
 /** This shard's copy of the site's operator controls, and the accounts' cancel-on-disconnect timeouts. */
 public final class Controls {
+    private static final int RESUME_REVIEW_RULES_VERSION = 5;
+
     private static final int POLICY = 0;
     private static final int DISABLED_FEATURES = 1;
     private static final int PARK_PERCENT = 2;
@@ -22,6 +24,7 @@ public final class Controls {
     private final SmallTable policyValues;
     private int rulesVersion;
     private int closeCount;
+    private int resumeCount;
     private int postingCloseCount;
 
     public Controls(StateStore store) {
@@ -36,6 +39,7 @@ public final class Controls {
         store.addScalar("controls.closeCount", () -> closeCount, value -> closeCount = (int) value);
         store.addScalar(
                 "controls.postingCloseCount", () -> postingCloseCount, value -> postingCloseCount = (int) value);
+        store.addScalar("controls.resumeCount", () -> resumeCount, value -> resumeCount = (int) value);
         setPolicySettings(PolicySettings.DEFAULT);
     }
 
@@ -69,7 +73,15 @@ public final class Controls {
         } else {
             haltedInstruments.put(instrumentId, value);
         }
+        if (value < oldValue && rulesVersion >= RESUME_REVIEW_RULES_VERSION) {
+            resumeCount++;
+        }
         return value != oldValue;
+    }
+
+    /** Returns how many halts have ended under the rules that review a book before its first order after a resume. */
+    public int getResumeCount() {
+        return resumeCount;
     }
 
     public int[] getHaltedInstrumentIds() {
