@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.control.codec" id="8"
-                   version="2" byteOrder="littleEndian"
+                   version="3" byteOrder="littleEndian"
                    description="Changes to reference data, their exchange, and operator commands between nodes">
   <types>
     <composite name="messageHeader">
@@ -62,6 +62,7 @@
   <sbe:message name="AddRestriction" id="5">
     <field name="kind" id="1" type="RestrictionKind"/>
     <field name="subjectId" id="2" type="int32"/>
+    <field name="disableNumber" id="3" type="int32" sinceVersion="3" description="Equal for repeats of one disable; 0 if unnumbered"/>
   </sbe:message>
 
   <sbe:message name="RemoveRestriction" id="6" description="Reverses one AddRestriction">
@@ -99,6 +100,7 @@
 
   <sbe:message name="CloseVenue" id="15" sinceVersion="2" description="Follows a halt of the venue; each site expires its waiting orders">
     <field name="cancelPostings" id="1" type="uint8"/>
+    <field name="closeNumber" id="2" type="int32" sinceVersion="3" description="Equal for repeats of one close; 0 if unnumbered"/>
   </sbe:message>
 
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
@@ -127,6 +129,13 @@
   </sbe:message>
 
   <sbe:message name="ReferenceDataChanged" id="23" description="From a control loop to the shards of its own node"/>
+
+  <sbe:message name="FetchHead" id="27" sinceVersion="3" description="To a peer in the site, from a node that hears no control leader"/>
+
+  <sbe:message name="RelayedHead" id="28" sinceVersion="3" description="The control leader's latest head, whose changes the sender holds">
+    <field name="count" id="1" type="int32"/>
+    <field name="digest" id="2" type="int64"/>
+  </sbe:message>
 
   <!-- Operator commands. -->
 

@@ -57,6 +57,10 @@
     <field name="importedPosition" id="6" type="int64" sinceVersion="2"
            description="The incarnation and index of the last event of the receiver's log that the sender has committed"/>
     <field name="urgent" id="7" type="uint8" sinceVersion="2" description="1 if the import must not wait for a tick"/>
+    <field name="restrictionSequenceA" id="8" type="int32" sinceVersion="3"
+           description="With the next two, the operator's changes that the receiver must apply before these events"/>
+    <field name="restrictionSequenceB" id="9" type="int32" sinceVersion="3"/>
+    <field name="restrictionSequenceC" id="10" type="int32" sinceVersion="3"/>
     <data name="events" id="5" type="Bytes"/>
   </sbe:message>
 

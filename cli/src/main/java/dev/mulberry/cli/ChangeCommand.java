@@ -2,7 +2,6 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangeResult;
-import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import java.io.IOException;
 import java.util.List;
@@ -17,34 +16,21 @@ abstract class ChangeCommand extends SessionCommand {
     @Override
     int runSession(Session session) throws IOException {
         List<String> pendingNodes = List.of();
+        List<String> pendingSites = List.of();
         for (String json : sendChange(session).join().lines().toList()) {
             ChangeResult result = ControlJson.decodeValue(json, ChangeResult.class);
             getOutput().println(isJson() ? json : result.summary());
             pendingNodes = result.pendingNodes();
+            pendingSites = result.listPendingSites();
         }
         if (!pendingNodes.isEmpty()) {
             printNote("Not yet in force on " + String.join(", ", pendingNodes)
                     + "; each applies it once it is reachable.");
-            requireEverySite(session, pendingNodes);
         }
-        return ExitCode.OK;
-    }
-
-    /** Nodes that are too few for a shard's majority fill nothing without the others. Nor does a retired site. */
-    private void requireEverySite(Session session, List<String> pendingNodes) {
-        int majority = getConnection().readCluster().topology().getReplicaCount() / 2 + 1;
-        List<String> pendingSites =
-                SiteLinkReport.parseStatus(session.runOperatorCommand("status").join()).sites().stream()
-                        .filter(site -> !site.retired())
-                        .map(ClusterStatus.SiteRow::site)
-                        .filter(site -> pendingNodes.stream()
-                                        .filter(node -> node.startsWith(site))
-                                        .count()
-                                >= majority)
-                        .toList();
         if (!pendingSites.isEmpty()) {
             throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
                     + " may be trading without it. A halt or a disable can be repeated there with --site");
         }
+        return ExitCode.OK;
     }
 }

@@ -12,6 +12,7 @@ import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
+import dev.mulberry.node.control.codec.RelayedHeadDecoder;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
@@ -221,6 +222,7 @@ class ControlPlaneTest {
         node.start();
         simulation.runFor(Duration.ofSeconds(1));
 
+        simulation.getNetwork().dropMessages(selectControlMessages("a4", RelayedHeadDecoder.TEMPLATE_ID));
         simulation.getNetwork().dropMessages(selectControlMessages("a4", ChangeLogHeadDecoder.TEMPLATE_ID));
         node.kill();
         node.start();

@@ -71,7 +71,11 @@ final class AccountCommands {
                         "account " + name
                                 + " was created meanwhile with another secret, so the one just generated does not work; use the secrets file of the earlier load");
             }
-            if (accountsByName.put(name, applyLimits(account, row, 3)) != null) {
+            Account limited = applyLimits(account, row, 3);
+            if (!limited.equals(account)) {
+                requireEditable(name);
+            }
+            if (accountsByName.put(name, limited) != null) {
                 throw new CommandException("account " + name + " is listed twice");
             }
         }
@@ -96,17 +100,21 @@ final class AccountCommands {
 
     private static Account findEditableAccount(Arguments arguments, ChangeSet changes) {
         String name = arguments.getText(0);
+        requireEditable(name);
+        Account account = changes.getData().findAccount(name);
+        if (account == null) {
+            throw new CommandException("there is no account '" + name + "'");
+        }
+        return account;
+    }
+
+    private static void requireEditable(String name) {
         if (name.equals(ReferenceData.INITIAL_OPERATOR_NAME)) {
             // It must log on while the control group is down, when no node could know of such a change.
             throw new CommandException(
                     Reason.NOT_PERMITTED,
                     "account '" + name + "' is defined by the cluster configuration; change it there");
         }
-        Account account = changes.getData().findAccount(name);
-        if (account == null) {
-            throw new CommandException("there is no account '" + name + "'");
-        }
-        return account;
     }
 
     private static Account applyLimits(Account account, Arguments row, int firstIndex) {

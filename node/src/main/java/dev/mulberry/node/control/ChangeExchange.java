@@ -7,6 +7,9 @@ import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
 import dev.mulberry.node.control.codec.ChangeLogHeadEncoder;
 import dev.mulberry.node.control.codec.FetchChangesDecoder;
 import dev.mulberry.node.control.codec.FetchChangesEncoder;
+import dev.mulberry.node.control.codec.FetchHeadEncoder;
+import dev.mulberry.node.control.codec.RelayedHeadDecoder;
+import dev.mulberry.node.control.codec.RelayedHeadEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
@@ -22,7 +25,8 @@ import org.agrona.DirectBuffer;
 /**
  * Spreads changes through the cluster. Each site's control leader announces the head of its log to every node. The nodes
  * of its own site fetch what they lack into their {@link ReferenceState}; the leaders of the other sites fetch it into
- * their control groups. A log includes what its site imported, so any site relays for any other.
+ * their control groups. A log includes what its site imported, so any site relays for any other. A node that
+ * does not hear its own leader asks the other nodes of its site in turn.
  *
  * <p>No cursor is stored. A fetch names a set of changes by its digest and the receiver skips those that it has, so a new
  * leader, or a site that lost its disks, resynchronizes by itself.
@@ -30,11 +34,17 @@ import org.agrona.DirectBuffer;
 final class ChangeExchange {
     private static final long ANNOUNCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long LEADER_TIMEOUT_NANOS = 2 * ANNOUNCE_INTERVAL_NANOS;
+    private static final long HEAD_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int BATCH_BYTES = 768 * 1024;
 
     /** What this node knows about one site's control group. */
     private static final class Source {
         int leaderId = NodeId.NONE;
+
+        /** The node that sent {@code head}, and serves the changes up to it: the leader, or a peer that relays for it. */
+        int supplierId = NodeId.NONE;
+
         Prefix head = Prefix.EMPTY;
         int headSiteTransitionCount;
 
@@ -57,6 +67,9 @@ final class ChangeExchange {
     private final List<Source> sources;
     private Prefix announcedHead = Prefix.EMPTY;
     private long nextAnnounceNanos;
+    private long leaderExpiryNanos;
+    private long nextHeadFetchNanos;
+    private int headFetchCount;
     private boolean synchronizedWithSite;
     private boolean upgradeRequired;
 
@@ -65,6 +78,8 @@ final class ChangeExchange {
         this.sender = new ControlSender(loop);
         this.group = group;
         this.state = state;
+        leaderExpiryNanos = loop.getTimeSource().getMonotonicNanos();
+        nextHeadFetchNanos = leaderExpiryNanos + LEADER_TIMEOUT_NANOS;
         this.sources = Stream.generate(Source::new)
                 .limit(node.getTopology().getSiteCount())
                 .toList();
@@ -78,6 +93,11 @@ final class ChangeExchange {
     /** Returns whether, since this node started, its state has reached a head that its site's leader announced. */
     boolean isSynchronizedWithSite() {
         return synchronizedWithSite && state.isInstallationComplete();
+    }
+
+    /** Returns whether the state ends at the leader's latest head, which never divides a command or an imported batch. */
+    boolean isAtAnnouncedHead() {
+        return state.getLog().getHead().equals(sources.get(node.getSite()).head);
     }
 
     /** Returns whether this leader has imported the whole log of a second site, if the cluster has one. */
@@ -129,6 +149,11 @@ final class ChangeExchange {
         if (isAcceptedSource(site, head.installationId())) {
             Source source = sources.get(site);
             source.leaderId = senderId;
+            source.supplierId = senderId;
+            if (site == node.getSite()) {
+                leaderExpiryNanos = nowNanos + LEADER_TIMEOUT_NANOS;
+                nextHeadFetchNanos = leaderExpiryNanos;
+            }
             source.head = new Prefix(head.count(), head.digest());
             source.headSiteTransitionCount = head.siteTransitionCount();
             if (state.getLog().startsWith(source.head)) {
@@ -138,11 +163,32 @@ final class ChangeExchange {
         }
     }
 
+    void onFetchHead(int senderId, long nowNanos) {
+        Prefix head = sources.get(node.getSite()).head;
+        if (nowNanos < leaderExpiryNanos && state.getLog().startsWith(head)) {
+            sender.sendMessage(
+                    Address.ofControl(senderId),
+                    sender.beginMessage(new RelayedHeadEncoder())
+                            .count(head.count())
+                            .digest(head.digest()));
+        }
+    }
+
+    void onRelayedHead(int senderId, RelayedHeadDecoder head, long nowNanos) {
+        if (NodeId.getSite(senderId) == node.getSite() && nowNanos >= leaderExpiryNanos) {
+            Source source = sources.get(node.getSite());
+            source.supplierId = senderId;
+            source.head = new Prefix(head.count(), head.digest());
+            fetchIfBehind(node.getSite(), nowNanos);
+        }
+    }
+
     void onFetch(int senderId, FetchChangesDecoder fetch) {
-        if (!group.isLeader() || !isSiteAdmitted()) {
+        boolean mayRelay = synchronizedWithSite && NodeId.getSite(senderId) == node.getSite();
+        if (!(group.isLeader() || mayRelay) || !isSiteAdmitted()) {
             return;
         }
-        ChangeLog log = group.getLog();
+        ChangeLog log = group.isLeader() ? group.getLog() : state.getLog();
         Prefix start = Stream.of(
                         new Prefix(fetch.cursorCount(), fetch.cursorDigest()),
                         new Prefix(fetch.ownCount(), fetch.ownDigest()))
@@ -197,6 +243,17 @@ final class ChangeExchange {
     }
 
     long poll(long nowNanos) {
+        if (nowNanos >= nextHeadFetchNanos) {
+            List<Integer> nodeIds = node.getTopology().getNodeIds(node.getSite());
+            nextHeadFetchNanos = nowNanos + HEAD_FETCH_INTERVAL_NANOS;
+            sender.sendMessage(
+                    Address.ofControl(nodeIds.get(Math.floorMod(headFetchCount++, nodeIds.size()))),
+                    sender.beginMessage(new FetchHeadEncoder()));
+        }
+        return Math.min(nextHeadFetchNanos, announceHead(nowNanos));
+    }
+
+    private long announceHead(long nowNanos) {
         // An import that is proposed but unapplied is missing from the head, and the writer relies on complete heads.
         if (!group.isLeader() || !isSiteAdmitted() || group.hasUnappliedChanges()) {
             return Loop.NO_DEADLINE;
@@ -217,7 +274,7 @@ final class ChangeExchange {
 
     private void fetchIfBehind(int site, long nowNanos) {
         // A late batch can reach a restarted node before any head, when there is nothing to compare with.
-        if (!fetchesFrom(site) || getLeaderId(site) == NodeId.NONE) {
+        if (!fetchesFrom(site) || sources.get(site).supplierId == NodeId.NONE) {
             return;
         }
         Source source = sources.get(site);
@@ -229,7 +286,7 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos + FETCH_TIMEOUT_NANOS;
             Prefix ownHead = state.getLog().getHead();
             sender.sendMessage(
-                    Address.ofControl(source.leaderId),
+                    Address.ofControl(source.supplierId),
                     sender.beginMessage(new FetchChangesEncoder())
                             .cursorCount(source.cursor.count())
                             .cursorDigest(source.cursor.digest())

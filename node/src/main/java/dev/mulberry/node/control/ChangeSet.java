@@ -12,6 +12,7 @@ import dev.mulberry.node.control.codec.FoundSiteEncoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsEncoder;
 import dev.mulberry.node.control.codec.PutSettingEncoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionEncoder;
+import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateEncoder;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
@@ -19,6 +20,7 @@ import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.Protocol;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -148,11 +150,18 @@ public final class ChangeSet {
     void addRestriction(Restriction restriction) {
         endChange(beginChange(new AddRestrictionEncoder())
                 .kind(restriction.kind())
-                .subjectId(restriction.subjectId()));
+                .subjectId(restriction.subjectId())
+                .disableNumber(
+                        restriction.kind() == RestrictionKind.ACCOUNT_DISABLE
+                                ? state.chooseDisableNumber(restriction.subjectId())
+                                : 0));
     }
 
-    void closeVenue(boolean cancelPostings) {
-        endChange(beginChange(new CloseVenueEncoder()).cancelPostings((short) (cancelPostings ? 1 : 0)));
+    void closeVenue(boolean cancelPostings, int siteRulesVersion) {
+        addRestriction(new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS));
+        endChange(beginChange(new CloseVenueEncoder())
+                .cancelPostings((short) (cancelPostings ? 1 : 0))
+                .closeNumber(state.getCloses().chooseNumber(siteRulesVersion)));
     }
 
     void removeRestriction(Restriction restriction) {

@@ -77,6 +77,8 @@ final class ChangeWriter {
                 proposeEdit(this::completeInstallation);
             } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
+            } else if (!state.getData().isOwnInstallationRetired()) {
+                state.getCloses().findCloseToRenumber(site).ifPresent(this::renumberClose);
             }
         }
         if (jobs.isEmpty()) {
@@ -96,6 +98,14 @@ final class ChangeWriter {
             changes.clearNodeStates(site);
         }
         changes.completeInstallation();
+    }
+
+    private void renumberClose(CloseNumbers.Close close) {
+        proposeEdit(changes -> {
+            changes.setAuthor(
+                    close.attribution().operatorId(), close.attribution().wallNanos(), site);
+            changes.closeVenue(close.cancelPostings(), CloseNumbers.NUMBERED_CLOSE_RULES_VERSION);
+        });
     }
 
     private void advanceJob(Job job, long nowNanos) {

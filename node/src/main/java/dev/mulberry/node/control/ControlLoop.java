@@ -2,12 +2,15 @@ package dev.mulberry.node.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mulberry.clock.ClockStatus;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
 import dev.mulberry.node.control.codec.CommandCallDecoder;
 import dev.mulberry.node.control.codec.CommandResultDecoder;
 import dev.mulberry.node.control.codec.FetchChangesDecoder;
+import dev.mulberry.node.control.codec.FetchHeadDecoder;
+import dev.mulberry.node.control.codec.RelayedHeadDecoder;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
@@ -41,9 +44,6 @@ import org.agrona.DirectBuffer;
  * that, every method is confined to this loop.
  */
 public final class ControlLoop implements Loop {
-    private static final String AWAIT_COMMAND = "control.await";
-    private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(3);
-
     private final NodeContext node;
     private final LoopContext loop;
     private final ReplicaHost host;
@@ -56,6 +56,7 @@ public final class ControlLoop implements Loop {
     private final OperatorRelay relay;
     private final CommandServer server;
     private final StatusCommands status;
+    private final EnforcementSurvey enforcement;
     private int leadershipChangeCount;
 
     /** Loads the control group's snapshot. Blocks. */
@@ -76,11 +77,7 @@ public final class ControlLoop implements Loop {
                 scope -> exchange.getLeaderId(
                         scope == Scope.WRITER ? state.getData().getWriterSite() : node.getSite()));
         this.status = new StatusCommands(this, node, statuses);
-        registerCommand(
-                AWAIT_COMMAND,
-                Scope.NODE,
-                rows -> publisher.awaitChange(
-                        rows.getFirst().parseArgument(0, "change id", Long::parseLong), PROPAGATION_TIMEOUT));
+        this.enforcement = new EnforcementSurvey(this, node, publisher);
         status.addProblemSource(() -> exchange.isUpgradeRequired()
                 ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
                 : List.of());
@@ -166,11 +163,16 @@ public final class ControlLoop implements Loop {
     public CompletableFuture<ChangeResult> commitEdit(Scope scope, int operatorId, Function<ChangeSet, String> edit) {
         CompletableFuture<String> summary = new CompletableFuture<>();
         return writer.commitEdit(scope == Scope.WRITER, changes -> {
-                    changes.setAuthor(operatorId, loop.getTimeSource().getWallNanos(), node.getSite());
+                    changes.setAuthor(operatorId, readChangeTimeNanos(), node.getSite());
                     summary.complete(edit.apply(changes));
                 })
-                .thenCompose(changeId -> callAllNodes(PROPAGATION_TIMEOUT, AWAIT_COMMAND, changeId.toString()))
-                .thenApply(results -> new ChangeResult(summary.join(), listSilentNodes(results)));
+                .thenCompose(changeId -> enforcement.awaitChange(changeId, summary.join()));
+    }
+
+    /** Returns reference time if the wall clock fails its check: a halt must work even then. */
+    private long readChangeTimeNanos() {
+        ClockStatus clock = node.getClockGuard().getStatus();
+        return loop.getTimeSource().getWallNanos() - (clock.mayStamp() ? 0 : clock.offsetNanos());
     }
 
     /**
@@ -247,7 +249,9 @@ public final class ControlLoop implements Loop {
         boolean idle = !group.hasUnappliedChanges();
         deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, publisher.poll(nowNanos, exchange.isSynchronizedWithSite()));
+        deadlineNanos = Math.min(
+                deadlineNanos,
+                publisher.poll(nowNanos, exchange.isSynchronizedWithSite(), exchange.isAtAnnouncedHead()));
         deadlineNanos = Math.min(deadlineNanos, relay.poll());
         server.sendResults();
         // A change proposed after the host's poll is written by the next one.
@@ -261,6 +265,9 @@ public final class ControlLoop implements Loop {
         switch (message.getTemplateId()) {
             case ChangeLogHeadDecoder.TEMPLATE_ID ->
                 exchange.onHead(senderId, message.decode(new ChangeLogHeadDecoder()), nowNanos);
+            case FetchHeadDecoder.TEMPLATE_ID -> exchange.onFetchHead(senderId, nowNanos);
+            case RelayedHeadDecoder.TEMPLATE_ID ->
+                exchange.onRelayedHead(senderId, message.decode(new RelayedHeadDecoder()), nowNanos);
             case FetchChangesDecoder.TEMPLATE_ID ->
                 exchange.onFetch(senderId, message.decode(new FetchChangesDecoder()));
             case ChangeBatchDecoder.TEMPLATE_ID ->

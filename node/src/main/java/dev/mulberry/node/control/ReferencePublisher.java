@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +22,9 @@ final class ReferencePublisher {
     /** The version of a shard that this node does not lead, and therefore does not wait for. */
     static final long NOT_LEADER = Long.MAX_VALUE;
 
+    /** Bounds the wait for a head, which a control group without a leader does not announce. */
+    private static final long MAX_PUBLICATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Waiter(long changeId, long expiryNanos, CompletableFuture<Long> version) {}
 
     private final NodeContext node;
@@ -29,6 +33,7 @@ final class ReferencePublisher {
     private final ReferenceState state;
     private final AtomicLongArray shardVersions;
     private final List<Waiter> waiters = new ArrayList<>();
+    private long publicationDeadlineNanos = Loop.NO_DEADLINE;
 
     ReferencePublisher(NodeContext node, LoopContext loop, ReferenceState state) {
         this.node = node;
@@ -48,6 +53,16 @@ final class ReferencePublisher {
         }
     }
 
+    /** Returns the shards that this node leads, and whose engines have applied {@code version}. */
+    int[] listEnforcingShards(long version) {
+        return IntStream.range(0, shardVersions.length())
+                .filter(shardId -> {
+                    long shardVersion = shardVersions.get(shardId);
+                    return shardVersion != NOT_LEADER && shardVersion >= version;
+                })
+                .toArray();
+    }
+
     /** Returns a future for a version that includes {@code changeId} and is in force throughout this node. */
     CompletableFuture<Long> awaitChange(long changeId, Duration timeout) {
         Waiter waiter = new Waiter(
@@ -56,11 +71,18 @@ final class ReferencePublisher {
         return waiter.version();
     }
 
-    /** Publishes nothing until {@code synchronizedWithSite}: an old disk could otherwise revive a rotated secret. */
-    long poll(long nowNanos, boolean synchronizedWithSite) {
+    /**
+     * Publishes nothing until {@code synchronizedWithSite}: an old disk could otherwise revive a rotated secret. It also waits for
+     * {@code atAnnouncedHead}, so that the shards do not act on a halt or a disable whose end arrived in the same batch.
+     */
+    long poll(long nowNanos, boolean synchronizedWithSite, boolean atAnnouncedHead) {
         long version = state.getData().getVersion();
         ReferenceData published = node.getReferenceData();
-        ReferenceData latest = synchronizedWithSite ? state.getData() : published;
+        boolean mayPublish = synchronizedWithSite && (atAnnouncedHead || nowNanos >= publicationDeadlineNanos);
+        ReferenceData latest = mayPublish ? state.getData() : published;
+        publicationDeadlineNanos = synchronizedWithSite && latest.getVersion() != version
+                ? Math.min(publicationDeadlineNanos, nowNanos + MAX_PUBLICATION_DELAY_NANOS)
+                : Loop.NO_DEADLINE;
         SecretHash operatorHash = node.getOperatorSecretHash();
         if (latest.getVersion() != published.getVersion()
                 || !operatorHash.equals(published.getInitialOperator().secretHash())) {
@@ -73,6 +95,7 @@ final class ReferencePublisher {
         }
         for (Waiter waiter : waiters) {
             if (synchronizedWithSite
+                    && latest.getVersion() == version
                     && state.getLog().containsChange(waiter.changeId())
                     && haveShardsApplied(version)) {
                 waiter.version().complete(version);
@@ -83,7 +106,9 @@ final class ReferencePublisher {
             }
         }
         waiters.removeIf(waiter -> waiter.version().isDone());
-        return waiters.isEmpty() ? Loop.NO_DEADLINE : waiters.getFirst().expiryNanos();
+        return Math.min(
+                publicationDeadlineNanos,
+                waiters.isEmpty() ? Loop.NO_DEADLINE : waiters.getFirst().expiryNanos());
     }
 
     private boolean haveShardsApplied(long version) {

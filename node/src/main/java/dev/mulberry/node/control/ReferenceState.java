@@ -36,6 +36,7 @@ import org.agrona.collections.LongHashSet;
  * <ul>
  *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
  *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
+ *   <li>Closes, and each account's disables, are numbered, so one that was given on both sides of a partition counts once.
  *   <li>A site's state only advances.
  * </ul>
  *
@@ -53,6 +54,8 @@ final class ReferenceState {
     private final Map<Long, Restriction> restrictionsByChangeId = new LinkedHashMap<>();
     private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
     private final LongHashSet retiredInstallationIds = new LongHashSet();
+    private final CloseNumbers closes = new CloseNumbers();
+    private final Map<Integer, Integer> disableNumbersByAccountId = new LinkedHashMap<>();
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
@@ -67,6 +70,15 @@ final class ReferenceState {
 
     ReferenceData getData() {
         return data;
+    }
+
+    CloseNumbers getCloses() {
+        return closes;
+    }
+
+    /** Returns the number of a disable that is ordered now. It repeats the last one if the account is still disabled. */
+    int chooseDisableNumber(int accountId) {
+        return disableNumbersByAccountId.getOrDefault(accountId, 0) + (data.isDisabled(accountId) ? 0 : 1);
     }
 
     /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
@@ -141,16 +153,30 @@ final class ReferenceState {
                 Restriction restriction = new Restriction(added.kind(), added.subjectId());
                 restrictionsByChangeId.put(change.getId(), restriction);
                 setRestricted(restriction, true);
+                if (restriction.kind() == RestrictionKind.VENUE_HALT) {
+                    closes.onVenueHalted(change.getAttribution().site(), change.getId());
+                } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
+                    recordDisable(restriction.subjectId(), added.disableNumber());
+                }
+                advanceRestrictionVersion(change);
             }
             case RemoveRestrictionDecoder.TEMPLATE_ID -> {
-                Restriction removed = restrictionsByChangeId.remove(
-                        message.decode(new RemoveRestrictionDecoder()).addChangeId());
+                long addChangeId =
+                        message.decode(new RemoveRestrictionDecoder()).addChangeId();
+                closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId);
+                advanceRestrictionVersion(change);
+                Restriction removed = restrictionsByChangeId.remove(addChangeId);
                 if (removed != null) {
                     setRestricted(removed, restrictionsByChangeId.containsValue(removed));
                 }
             }
-            case CloseVenueDecoder.TEMPLATE_ID ->
-                data = data.withClose(message.decode(new CloseVenueDecoder()).cancelPostings() != 0);
+            case CloseVenueDecoder.TEMPLATE_ID -> {
+                CloseVenueDecoder close = message.decode(new CloseVenueDecoder());
+                closes.onClose(new CloseNumbers.Close(
+                        close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()));
+                data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
+                advanceRestrictionVersion(change);
+            }
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());
@@ -158,13 +184,28 @@ final class ReferenceState {
             case CompleteInstallationDecoder.TEMPLATE_ID ->
                 installationComplete |=
                         message.decode(new CompleteInstallationDecoder()).installationId() == getOwnInstallationId();
-            case CompleteCommandDecoder.TEMPLATE_ID -> {}
+            case CompleteCommandDecoder.TEMPLATE_ID ->
+                closes.onCommandCompleted(change.getAttribution().site());
             case SetSiteStateDecoder.TEMPLATE_ID -> advanceSiteState(message.decode(new SetSiteStateDecoder()));
             default ->
                 throw new IllegalStateException(
                         "control change " + change.getId() + " has unknown templateId " + message.getTemplateId());
         }
         data = data.withVersion(log.getHead().count());
+    }
+
+    private void advanceRestrictionVersion(Change change) {
+        Attribution attribution = change.getAttribution();
+        data = data.withRestrictionChange(attribution.site(), attribution.sequence());
+    }
+
+    /** A disable without a positive {@code number} is never taken for a repeat. */
+    private void recordDisable(int accountId, int number) {
+        int lastNumber = disableNumbersByAccountId.getOrDefault(accountId, 0);
+        if (number <= 0 || number > lastNumber) {
+            disableNumbersByAccountId.put(accountId, Math.max(number, lastNumber));
+            data = data.withDisableVersion(accountId, log.getHead().count());
+        }
     }
 
     private void publishDefinitions(long lastChangeId) {

@@ -24,6 +24,9 @@ final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Sites of earlier rules do not say which changes their events follow, so a late disable could cancel later postings. */
+    private static final int MISSED_DISABLE_RULES_VERSION = 5;
+
     private final Shard shard;
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
@@ -44,6 +47,12 @@ final class ShardControlService implements ShardService {
     @Override
     public int getSchemaId() {
         return ControlMessage.SCHEMA_ID;
+    }
+
+    /** No request may precede the changes that the node has already reported as in force. */
+    @Override
+    public void onLeadershipGained() {
+        poll(shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
 
     @Override
@@ -67,6 +76,7 @@ final class ShardControlService implements ShardService {
             proposedVersion = data.getVersion();
             proposeClose(data, shard.getEngine());
             proposeInstruments(data, shard.getEngine());
+            proposeDisables(data, shard.getEngine());
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
             proposeInstruments(data, shard.getEngine());
@@ -103,6 +113,26 @@ final class ShardControlService implements ShardService {
         }
     }
 
+    /**
+     * Precedes a resume of the same version, which would fill the accounts' orders. A disable that has already ended cancels them too,
+     * unless it is older than this shard's state.
+     */
+    private void proposeDisables(ReferenceData data, ShardEngine engine) {
+        Map<Integer, Boolean> differences =
+                findDifferences(data.getDisabledAccountIds(), engine.getDisabledAccountIds());
+        if (engine.getRulesVersion() >= MISSED_DISABLE_RULES_VERSION && engine.getControlVersion() > 0) {
+            data.getAccountIdsDisabledAfter(engine.getControlVersion())
+                    .filter(accountId -> !data.isDisabled(accountId))
+                    .forEach(accountId -> {
+                        proposeCommand(
+                                commands.writeDisableAccount(data.getVersion(), accountId, /* disabled= */ true));
+                        differences.put(accountId, false);
+                    });
+        }
+        differences.forEach((accountId, disabled) ->
+                proposeCommand(commands.writeDisableAccount(data.getVersion(), accountId, disabled)));
+    }
+
     private void proposeDifference(ReferenceData data, ShardEngine engine) {
         long version = data.getVersion();
         if (data.isVenueHalted() != engine.isHalted(Protocol.ALL_INSTRUMENTS)) {
@@ -112,9 +142,6 @@ final class ShardControlService implements ShardService {
                 .filter(instrumentId -> data.getInstruments().get(instrumentId).shard() == shard.getShardId());
         findDifferences(haltedHere, engine.getHaltedInstrumentIds())
                 .forEach((instrumentId, halted) -> proposeCommand(commands.writeHalt(version, instrumentId, halted)));
-        findDifferences(data.getDisabledAccountIds(), engine.getDisabledAccountIds())
-                .forEach((accountId, disabled) ->
-                        proposeCommand(commands.writeDisableAccount(version, accountId, disabled)));
         PolicySettings policy = PolicyKeys.readPolicy(data.getSettings(), engine.getPolicySettings());
         if (!policy.equals(engine.getPolicySettings())) {
             proposeCommand(commands.writePolicy(

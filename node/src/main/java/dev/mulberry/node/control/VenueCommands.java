@@ -56,8 +56,7 @@ final class VenueCommands {
                     "close needs rules_version " + Withdrawals.FIRST_RULES_VERSION + ", but this site has "
                             + node.getSiteRulesVersion() + "; upgrade and start every node, or use halt");
         }
-        haltTrading("", changes);
-        changes.closeVenue(!option.isEmpty());
+        changes.closeVenue(!option.isEmpty(), node.getSiteRulesVersion());
         return "closed the venue: trading is halted, DAY orders expire and postings "
                 + (option.isEmpty() ? "stay" : "are cancelled");
     }

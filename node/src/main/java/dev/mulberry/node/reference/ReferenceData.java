@@ -31,6 +31,8 @@ public final class ReferenceData {
     private boolean venueHalted;
     private int closeCount;
     private int postingCloseCount;
+    private RestrictionVersion restrictionVersion = RestrictionVersion.INITIAL;
+    private SortedMap<Integer, Long> disableVersionsByAccountId = Collections.emptySortedMap();
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
     private InstrumentRules[] instrumentRules = {};
@@ -49,6 +51,8 @@ public final class ReferenceData {
         accounts = original.accounts;
         venueHalted = original.venueHalted;
         closeCount = original.closeCount;
+        restrictionVersion = original.restrictionVersion;
+        disableVersionsByAccountId = original.disableVersionsByAccountId;
         postingCloseCount = original.postingCloseCount;
         haltedInstruments = original.haltedInstruments;
         delistedInstruments = original.delistedInstruments;
@@ -68,6 +72,10 @@ public final class ReferenceData {
     /** Returns the number of changes applied. Versions are comparable within a site, but not between sites. */
     public long getVersion() {
         return version;
+    }
+
+    public RestrictionVersion getRestrictionVersion() {
+        return restrictionVersion;
     }
 
     /** Returns the account that the node's configuration defines. */
@@ -114,7 +122,7 @@ public final class ReferenceData {
         return closeCount;
     }
 
-    /** Returns how many of the closes cancelled all postings. */
+    /** Returns a number that rises with each close that cancels all postings. */
     public int getPostingCloseCount() {
         return postingCloseCount;
     }
@@ -150,6 +158,13 @@ public final class ReferenceData {
 
     public IntStream getDisabledAccountIds() {
         return disabledAccounts.stream();
+    }
+
+    /** Returns the ids, ascending, of the accounts that a change after {@code earlierVersion} disabled, even if they are enabled again. */
+    public IntStream getAccountIdsDisabledAfter(long earlierVersion) {
+        return disableVersionsByAccountId.entrySet().stream()
+                .filter(entry -> entry.getValue() > earlierVersion)
+                .mapToInt(Map.Entry::getKey);
     }
 
     /** Returns the settings that operators have changed. The component that reads a key defines its format. */
@@ -204,10 +219,10 @@ public final class ReferenceData {
         return copy;
     }
 
-    public ReferenceData withClose(boolean cancelPostings) {
+    public ReferenceData withCloseCounts(int newCloseCount, int newPostingCloseCount) {
         ReferenceData copy = new ReferenceData(this);
-        copy.closeCount++;
-        copy.postingCloseCount += cancelPostings ? 1 : 0;
+        copy.closeCount = newCloseCount;
+        copy.postingCloseCount = newPostingCloseCount;
         return copy;
     }
 
@@ -239,6 +254,19 @@ public final class ReferenceData {
     public ReferenceData withAccountDisabled(int accountId, boolean disabled) {
         ReferenceData copy = new ReferenceData(this);
         copy.disabledAccounts = copyWithBit(disabledAccounts, accountId, disabled);
+        return copy;
+    }
+
+    public ReferenceData withDisableVersion(int accountId, long disableVersion) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.disableVersionsByAccountId = new TreeMap<>(disableVersionsByAccountId);
+        copy.disableVersionsByAccountId.put(accountId, disableVersion);
+        return copy;
+    }
+
+    public ReferenceData withRestrictionChange(int site, int sequence) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.restrictionVersion = restrictionVersion.withChange(site, sequence);
         return copy;
     }
 

@@ -24,7 +24,7 @@ final class LeaderSession {
     /** A shard that logs more than this per heartbeat has large batches anyway, and larger ones would delay its orders. */
     private static final int HOT_SHARD_BYTES = 64 * 1024;
 
-    private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact) {}
+    private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact, RestrictionBarrier barrier) {}
 
     private final CommandWriter commands = new CommandWriter();
     private final Shard shard;
@@ -52,7 +52,8 @@ final class LeaderSession {
                 .map(link -> new Peer(
                         link,
                         new SiteExporter(shard, sender, link, ticks),
-                        new ContactMonitor(shard, links, link.getSite(), nowNanos)))
+                        new ContactMonitor(shard, links, link.getSite(), nowNanos),
+                        new RestrictionBarrier(shard, (batch, events) -> importBatch(link.getSite(), batch, events))))
                 .toArray(Peer[]::new);
         importer = new ShardImporter(shard, links, ticks);
         membership = new SiteMembership(shard);
@@ -86,7 +87,12 @@ final class LeaderSession {
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
-        if (membership.mayImport()) {
+        getPeer(sourceSite).barrier.addBatch(batch, events);
+    }
+
+    /** The sender may have been retired while its batch was held. */
+    private void importBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
+        if (membership.mayImport() && !shard.getEngine().isRetired(sourceSite, batch.senderIncarnation())) {
             importer.onEventBatch(sourceSite, batch, events);
             recordConfirmation(batch.importedPosition());
         }
@@ -103,6 +109,9 @@ final class LeaderSession {
     }
 
     long poll(long nowNanos) {
+        for (Peer peer : peers) {
+            peer.barrier.releaseBatches();
+        }
         if (nowNanos >= nextCheckNanos) {
             nextCheckNanos = Loop.computeNextTick(nowNanos, HEARTBEAT_INTERVAL_NANOS);
             runPeriodicChecks(nowNanos);

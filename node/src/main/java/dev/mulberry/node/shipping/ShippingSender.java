@@ -1,6 +1,8 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.shard.Shard;
@@ -61,14 +63,23 @@ final class ShippingSender {
         return batchBytes;
     }
 
-    /** Returns the number of events sent, which is 0 if the transport dropped the batch. */
+    /** Returns the number of events sent, which is 0 if the transport dropped the batch, or if this node cannot name all the
+     * operator's changes that the shard has applied. */
     int sendBatch(int destination, boolean isUrgent) {
+        ReferenceData data = shard.getNodeContext().getReferenceData();
+        if (data.getVersion() < shard.getEngine().getControlVersion()) {
+            return 0;
+        }
+        RestrictionVersion restrictions = data.getRestrictionVersion();
         int receiverSite = Address.getSite(destination);
         long importedIndex = shard.getEngine().getLastIndex(receiverSite);
         batchEncoder
                 .importedPosition(LogPosition.pack(
                         shard.getEngine().getIncarnationAt(receiverSite, importedIndex), importedIndex))
-                .urgent((short) (isUrgent ? 1 : 0));
+                .urgent((short) (isUrgent ? 1 : 0))
+                .restrictionSequenceA(restrictions.sequenceA())
+                .restrictionSequenceB(restrictions.sequenceB())
+                .restrictionSequenceC(restrictions.sequenceC());
         output.putInt(EVENTS_LENGTH_OFFSET, batchBytes, EventBatchEncoder.BYTE_ORDER);
         if (batchEventCount == 0 || !sendOutput(destination, EVENTS_OFFSET + batchBytes)) {
             return 0;

@@ -1,0 +1,255 @@
+package dev.mulberry.simulator.scenario;
+
+import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.node.control.ChangePage;
+import dev.mulberry.node.control.ChangeRow;
+import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.node.control.codec.ChangeBatchDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
+import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site applies each operator's change once, and before any event that followed it. */
+class OperatorChangeScenarioTest extends Scenario {
+    @BeforeEach
+    void startDefaultCluster() {
+        startCluster();
+    }
+
+    @Test
+    void closePrecedesTheNextDaysEventsAtAHeal() {
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<Order> order = placeRestingOrder(connectTrader("c"));
+        Fault cut = dropMessages(selectControlMessages(Links.around("c")));
+        runCommand("a", "close", "");
+        runCommand("a", "resume", "");
+        postOffer(dealer, 90);
+        healFault(cut);
+
+        assertThat(order.getFilledQuantity()).isZero();
+        assertThat(order.getReason()).isEqualTo(Reason.HALTED);
+    }
+
+    @Test
+    void enablePrecedesTheAccountsNewPostingsAtAHeal() {
+        SimulatedClient dealer = connectDealer("a");
+        runCommand("a", "accounts.disable", "dealer-1");
+        Fault cut = dropMessages(selectControlMessages(Links.around("c")));
+        runCommand("a", "accounts.enable", "dealer-1");
+        postOffer(dealer, 90);
+        healFault(cut);
+
+        assertThat(buy(connectTrader("c"), 90)).isEqualTo(90);
+    }
+
+    @Test
+    void changeThatIsLostWithItsSiteDoesNotStopTheOthers() {
+        postOffer(connectDealer("a"), 90);
+        SimulatedClient trader = connectTrader("c");
+        dropMessages(selectControlMessages(Links.around("c")));
+        runCommand("c", "halt", "BOND1");
+        assertThat(buyLocally(trader, 1)).isEqualTo(1);
+        destroySite("c");
+
+        assertThat(buy(connectTrader("b"), 60)).isGreaterThan(30);
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+    }
+
+    @Test
+    void disableThatEndedDuringACutCancelsTheAccountsOrdersOnce() {
+        SimulatedClient trader = connectTrader("c");
+        Fault cut = dropMessages(Links.around("c"));
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        runCommand("a", "accounts.disable", "trader-1");
+        runCommand("a", "accounts.enable", "trader-1");
+        healFault(cut);
+        assertThat(order.isFinal()).isTrue();
+
+        TrackedRequest<Order> laterOrder = placeRestingOrder(trader);
+        cyclePower("c");
+        runCommand("c", "halt", "BOND1");
+        runForMillis(2_000);
+        assertThat(laterOrder.isFinal()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void closeOnBothSidesOfACutRunsOnce(int attemptCount) {
+        Fault cut = dropMessages(Links.around("c"));
+        for (int attempt = 0; attempt < attemptCount; attempt++) {
+            runCommand("a", "close", "cancel-postings");
+        }
+        runCommand("c", "close", "cancel-postings");
+        runOnBothSides("resume", "");
+        SimulatedClient dealer = connectDealer("a");
+        TrackedRequest<Post> posting =
+                simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), 2 * DEFAULT_PRICE, 90)));
+        List<TrackedRequest<Order>> orders =
+                List.of(placeRestingOrder(connectTrader("b")), placeRestingOrder(connectTrader("c")));
+        healFault(cut);
+
+        assertThat(orders).noneMatch(TrackedRequest::isFinal);
+        assertThat(getEngine("c").getPostingCount()).as("%s", posting).isEqualTo(1);
+    }
+
+    @Test
+    void disableOnBothSidesOfACutRunsOnce() {
+        SimulatedClient trader = connectTrader("b");
+        Fault cut = dropMessages(Links.around("c"));
+        runOnBothSides("accounts.disable", "trader-1");
+        runOnBothSides("accounts.enable", "trader-1");
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        healFault(cut);
+
+        assertThat(order.isFinal()).isFalse();
+    }
+
+    @Test
+    void closeThatWinsOverAConcurrentResumeEndsTheOrdersSinceThen() {
+        Fault cut = dropMessages(Links.around("c"));
+        runOnBothSides("close", "");
+        runCommand("c", "resume", "");
+        TrackedRequest<Order> order = placeRestingOrder(connectTrader("c"));
+        healFault(cut);
+
+        Reason reason = order.getReason();
+        runCommand("a", "resume", "");
+        assertThat(reason).isEqualTo(Reason.HALTED);
+    }
+
+    @Test
+    void haltReachesAShardLeaderThatIsCutOffFromTheControlLeader() {
+        postOffer(connectDealer("a"), 90);
+        SimulatedClient trader = connectTrader("a");
+        String shardLeader = separateLeaders();
+        dropMessages(Links.between(shardLeader, findControlLeader().getName())
+                .and(message -> Address.getRole(message.source()) == LoopRole.CONTROL));
+        runForMillis(2_000);
+        String result = runCommand("b", "halt", "");
+        long filledQuantity = buy(trader, 1);
+        runCommand("b", "resume", "");
+
+        assertThat(filledQuantity).isZero();
+        assertThat(result).contains("\"pending_sites\":[]");
+    }
+
+    @Test
+    void haltNamesTheSiteOfAShardThatHasNotAppliedIt() {
+        dropMessages(selectControlMessages(Links.around(separateLeaders())));
+
+        assertThat(runCommand("b", "halt", "BOND1")).contains("\"pending_sites\":[\"a\"]");
+    }
+
+    @Test
+    void haltIsInForceAtASiteThatHasJustLostAShardLeader() {
+        runCommand("b", "resume", "");
+        SimulatedNode leader = awaitLeader("a");
+        leader.cutPower();
+
+        assertThat(runCommand("b", "halt", "BOND1")).contains(leader.getName(), "\"pending_sites\":[]");
+    }
+
+    @Test
+    void changeHasReferenceTimeIfTheClockCheckFails() {
+        simulation.getNodes("b").forEach(node -> node.getClock().setOffset(Duration.ofMinutes(-30)));
+        runForMillis(3_000);
+        long startNanos = simulation.getCluster().getScheduler().getWallNanos();
+        runCommand("b", "halt", "BOND1");
+        long endNanos = simulation.getCluster().getScheduler().getWallNanos();
+        simulation.getNodes("b").forEach(node -> node.getClock().setOffset(Duration.ZERO));
+
+        ChangeRow halt = ControlJson.decodeValue(runCommand("b", "changes.list", "0"), ChangePage.class)
+                .rows()
+                .getLast();
+        assertThat(Instant.EPOCH.plusNanos(halt.wallNanos()))
+                .isBetween(
+                        Instant.EPOCH.plusNanos(startNanos).minusMillis(500),
+                        Instant.EPOCH.plusNanos(endNanos).plusMillis(500));
+    }
+
+    @Test
+    void loadDoesNotLimitTheInitialOperator() {
+        CompletableFuture<String> result = simulation
+                .getOperator("a")
+                .sendQuery(Queries.runOperatorCommand(
+                        "accounts.load", List.of(List.of("operator", "operator", "", "5", "1000"))));
+        simulation.runUntil("the load is answered", result::isDone);
+
+        assertThat(result).isCompletedExceptionally();
+        assertThat(result.exceptionNow()).hasMessageContaining("cluster configuration");
+        assertThat(runCommand("a", "accounts.load", "operator", "operator", "", "0", "0"))
+                .contains("1 existed");
+    }
+
+    @AfterEach
+    void resumeSecondInstrument() {
+        simulation.getNetwork().healAll();
+        runCommand("b", "resume", "BOND1");
+    }
+
+    private TrackedRequest<Order> placeRestingOrder(SimulatedClient trader) {
+        TrackedRequest<Order> order = simulation.awaitOutcome(trader.send(
+                id -> Order.buy(id, getInstrument(), DEFAULT_PRICE, 10).withTimeInForce(TimeInForce.DAY)));
+        assertThat(order.hasReport(ReportType.RESTING)).isTrue();
+        return order;
+    }
+
+    private void runOnBothSides(String command, String argument) {
+        runCommand("a", command, argument);
+        runCommand("c", command, argument);
+    }
+
+    private void healFault(Fault fault) {
+        fault.heal();
+        runForMillis(4_000);
+    }
+
+    /** Returns the name of site a's shard leader, which does not lead the control group. */
+    private String separateLeaders() {
+        SimulatedNode controlLeader = findControlLeader();
+        if (awaitLeader("a").equals(controlLeader)) {
+            Fault cut = dropMessages(selectRaftAround(controlLeader.getName())
+                    .and(message -> Address.getRole(message.source()) == LoopRole.CONTROL));
+            runForMillis(3_000);
+            healFault(cut);
+        }
+        assertThat(awaitLeader("a")).isNotEqualTo(findControlLeader());
+        return awaitLeader("a").getName();
+    }
+
+    private SimulatedNode findControlLeader() {
+        return simulation.getNodes("a").stream()
+                .filter(node -> node.getNode().getReplicaStatuses().getStatuses().stream()
+                        .anyMatch(status -> status.group() == Topology.CONTROL_GROUP && status.leader()))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static Predicate<Message> selectControlMessages(Predicate<Message> links) {
+        return links.and(message -> message.getSchemaId() == ChangeBatchDecoder.SCHEMA_ID);
+    }
+}
