@@ -231,7 +231,7 @@ final class FakeShard extends InMemoryLeader {
         node.markRulesVersionReported();
         if (node.getSiteIncarnation() > 0) {
             CommandWriter commands = new CommandWriter();
-            int length = commands.writeControlVersion(Long.MAX_VALUE);
+            int length = commands.writeControlVersion(sites.referenceData.getVersion());
             propose(commands.getBuffer(), 0, length);
         }
         service = new ShippingService(this, statusTable);

@@ -50,7 +50,8 @@ final class ThreeSites implements TimeSource {
     /** Background tasks, such as reads of history, complete only at this interval. */
     int backgroundIntervalMillis = 1;
 
-    ReferenceData referenceData = ReferenceData.createInitial(3, SecretHash.hashSecret(Secrets.generateSecret()));
+    ReferenceData referenceData = ReferenceData.createInitial(3, SecretHash.hashSecret(Secrets.generateSecret()))
+            .withVersion(1);
 
     private final FakeShard[] shards = new FakeShard[3];
     private final CommandWriter commands = new CommandWriter();
