@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The requests that no report has answered yet. The first report proves that a request is logged, and the report stream
  * delivers the rest, so nothing is kept after it. Cancels are the exception: a site may be lost before it ships one
  * that it has accepted, so they are kept until they are final and repeated on the next connection.
- * An order that waits is kept too, until its final report: if its first event is lost with its site, none will come.
+ * An order or an amend that waits is kept too, until its final report: if its first event is lost with its site, none will come.
  *
  * <p>An unlogged rejection covers only the copy that it answers. Once a copy has been lost with its connection, a
  * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
@@ -66,7 +67,7 @@ final class PendingRequests {
         /** The stream has delivered the final report. */
         boolean ended;
 
-        /** The origin and position of the first report of an order that it did not end. */
+        /** The origin and position of the first report of an order or amend that it did not end. */
         int firstOrigin;
 
         long firstPosition;
@@ -89,7 +90,7 @@ final class PendingRequests {
     }
 
     private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<Entry> openOrdersById = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Entry> openRequestsById = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Request> acceptedCancelsById = new Long2ObjectHashMap<>();
 
     private final AcceptedMassCancels acceptedMassCancels;
@@ -144,7 +145,7 @@ final class PendingRequests {
     List<Object> listPrefetchedObjects() {
         return List.of(
                 entriesById,
-                openOrdersById,
+                openRequestsById,
                 acceptedCancelsById,
                 heldEntries,
                 rejectedEntries,
@@ -325,16 +326,16 @@ final class PendingRequests {
         }
     }
 
-    /** Ends the open orders that no surviving site knows of. The survivors report the end of the others. */
+    /** Ends the open orders and amends that no surviving site knows of. The survivors report the end of the others. */
     void onLogClosed(EventId lastSurvivor) {
-        List<Request> lostOrders = openOrdersById.values().stream()
+        List<Request> lostRequests = openRequestsById.values().stream()
                 .filter(entry -> startsAfterCutoff(entry, lastSurvivor))
                 .map(entry -> entry.request)
                 .sorted(Comparator.comparingLong(Request::requestId))
                 .toList();
-        for (Request order : lostOrders) {
-            openOrdersById.remove(order.requestId());
-            Entry resend = entriesById.get(order.requestId());
+        for (Request request : lostRequests) {
+            openRequestsById.remove(request.requestId());
+            Entry resend = entriesById.get(request.requestId());
             if (resend != null) {
                 // The site's replacement may run this copy.
                 resend.uncertain = true;
@@ -342,7 +343,7 @@ final class PendingRequests {
                 continue;
             }
             listener.onRejected(
-                    order, Reason.HISTORY_LOST, "the order was lost with its site, and its reports are void");
+                    request, Reason.HISTORY_LOST, "the request was lost with its site, and its reports are void");
         }
     }
 
@@ -488,10 +489,11 @@ final class PendingRequests {
             return;
         }
         long requestId = entry.request.requestId();
-        if (entry.request instanceof Order && !openOrdersById.containsKey(requestId)) {
+        if ((entry.request instanceof Order || entry.request instanceof Amend)
+                && !openRequestsById.containsKey(requestId)) {
             entry.firstOrigin = report.origin();
             entry.firstPosition = report.position();
-            openOrdersById.put(requestId, entry);
+            openRequestsById.put(requestId, entry);
         } else if (entry.request instanceof Cancel) {
             acceptedCancelsById.put(requestId, entry.request);
             if (!entry.uncertain) {
@@ -504,9 +506,9 @@ final class PendingRequests {
         if (!report.flags().terminal()) {
             return;
         }
-        Entry order = openOrdersById.isEmpty() ? null : openOrdersById.get(requestId);
-        if (order != null && ReportMatcher.answersRequest(report, order.request, order.firstOrigin)) {
-            openOrdersById.remove(requestId);
+        Entry open = openRequestsById.isEmpty() ? null : openRequestsById.get(requestId);
+        if (open != null && ReportMatcher.answersRequest(report, open.request, open.firstOrigin)) {
+            openRequestsById.remove(requestId);
         }
         Request cancel = acceptedCancelsById.isEmpty() ? null : acceptedCancelsById.get(requestId);
         if (cancel != null && ReportMatcher.answersRequest(report, cancel, site)) {
@@ -519,8 +521,9 @@ final class PendingRequests {
     }
 
     private static boolean startsAfterCutoff(Entry entry, EventId lastSurvivor) {
-        return entry.request instanceof Order order
-                && order.instrument().shard() == lastSurvivor.shard()
+        Instrument instrument = entry.request.instrument();
+        return instrument != null
+                && instrument.shard() == lastSurvivor.shard()
                 && entry.firstOrigin == lastSurvivor.origin()
                 && entry.firstPosition > lastSurvivor.position()
                 && LogPosition.getIncarnation(entry.firstPosition)

@@ -7,7 +7,8 @@ import dev.mulberry.raft.RaftStatus;
  *
  * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters
  * @param leader whether it serves as the group's leader
- * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered
+ * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs to a
+ *     replacement that is importing the history
  * @param historyComplete false while it fetches missing or damaged history from its peers
  * @param diskStalled whether it has stored no new entry for seconds because of its disk
  * @param snapshotIndex the log index of its newest durable snapshot

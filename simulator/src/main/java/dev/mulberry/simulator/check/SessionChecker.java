@@ -2,6 +2,7 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryPage;
@@ -321,6 +322,7 @@ public final class SessionChecker implements SessionListener {
 
     private boolean mayBeLost(TrackedRequest<?> tracked) {
         return tracked.mayHaveReachedLostSite()
+                && !(tracked.getRequest() instanceof Amend)
                 && tracked.getReports().stream()
                         .map(report -> logs.findEvent(report.eventId()))
                         .allMatch(event -> event == null || logs.isFromLostSite(event));

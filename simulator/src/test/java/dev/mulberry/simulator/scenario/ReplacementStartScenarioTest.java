@@ -10,7 +10,6 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a replacement site answers when it starts, and what it does not inherit. */
 class ReplacementStartScenarioTest extends Scenario {
@@ -72,7 +71,6 @@ class ReplacementStartScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail
     void sessionEndsAPendingAmendThatNoSurvivorKnows() {
         startCluster();
         SimulatedClient dealerAtA = connectDealer("a");
