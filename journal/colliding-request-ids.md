@@ -17,6 +17,8 @@ The clock offset that followed a faster process is gone: two processes would rai
 
 Each account first had a sequence of its own. Two accounts of one process then drew equal ids, which the audit showed; they now share one.
 
+`Frame` was not told of the appended fields, so the library could not log on at a node of 0.5.0. The upgrade audit showed it; `SchemaVersion3Test` covers it.
+
 **Test.** `RequestIdsTest`, `RequestIdSlotScenarioTest` and `RequestHandleTest`. The simulator demands that the matcher accepts every true answer.
 
 **Cost.** A lock and a binary search per report. Ids lead the clock by up to 100 ms in a burst.

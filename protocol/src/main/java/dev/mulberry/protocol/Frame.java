@@ -52,6 +52,18 @@ public final class Frame {
         if (decoder instanceof MassCancelDecoder && header.version() < MassCancelDecoder.ageMillisSinceVersion()) {
             return MassCancelDecoder.ageMillisEncodingOffset();
         }
+        if (decoder instanceof LogonAcceptedDecoder
+                && header.version() < LogonAcceptedDecoder.requestIdSlotSinceVersion()) {
+            return LogonAcceptedDecoder.requestIdSlotEncodingOffset();
+        }
+        if (decoder instanceof RequestStatusQueryDecoder
+                && header.version() < RequestStatusQueryDecoder.minTimestampSinceVersion()) {
+            return RequestStatusQueryDecoder.minTimestampEncodingOffset();
+        }
+        if (decoder instanceof RequestStatusDecoder
+                && header.version() < RequestStatusDecoder.archivedThroughTimestampSinceVersion()) {
+            return RequestStatusDecoder.archivedThroughTimestampEncodingOffset();
+        }
         return decoder.sbeBlockLength();
     }
 }
