@@ -21,8 +21,9 @@ back, timestamps stand still, so an age of 10 s reached back before postings tha
 then covers that much more. Reference time could measure it, but it jumps when all clocks are stepped, and the error would then leave postings trading.
 
 **A slow commit is not a deferral.** A mass cancel that is stamped at 0 s and committed at 5 s spares a posting that another site stamps at 2 s. That posting was accepted after
-the mass cancel had been sent, whatever the clocks, so sparing it is right unless the same session had sent it earlier. Such a request is
-[withdrawn by name](held-post-survives-mass-cancel.md), whatever its timestamp.
+the mass cancel had been sent, so sparing it is right unless the same session had sent it earlier. Such a request is
+[withdrawn by name](held-post-survives-mass-cancel.md), whatever its timestamp. The argument needs clocks that agree over time, so one case is open: a posting
+that a cut-off site stamped before all clocks were set back is spared by a mass cancel from after the correction.
 
 **Tests.** `DelayedCancelTest`, `CancelScenarioTest.massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings` and
 `MassCancelAcceptanceTest.repeatThatWaitsForALeaderSparesPostingsThatFollowItsFirstCopy`. The simulator and the audit now check the age of a deferred mass cancel, that

@@ -4,6 +4,7 @@ import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,44 @@ class DelayedCancelTest extends ThreeSiteFixture {
         c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
 
         assertThat(healAndListPostingIds()).containsExactly(CANCEL_ID + 1);
+    }
+
+    @Test
+    @ExpectedToFail("Only timestamps order the events of two sites that are cut off from each other")
+    void massCancelEndsAnUnseenPostingFromBeforeClocksWereSetBack() {
+        venue.setIsolated(c.site, true);
+        c.clockOffsetNanos = TimeUnit.MINUTES.toNanos(5);
+        c.offer(1, 90);
+        c.clockOffsetNanos = 0;
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+
+        assertThat(healAndListPostingIds()).isEmpty();
+    }
+
+    @Test
+    void earlierRequestOfTheSessionIsEndedHoweverLateItIsStamped() {
+        venue.setIsolated(c.site, true);
+        a.commit(a.commands.writeWithdrawal(DEALER, CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        venue.advance(5000);
+        c.offer(1, 90);
+        c.offer(2, 90);
+
+        assertThat(healAndListPostingIds()).containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail("Evicted ids are kept as ranges, so the new id may be a repeat")
+    void newMassCancelBetweenEvictedIdsIsAccepted() {
+        TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        for (int index = 0; index < 300; index++) {
+            site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 2L * index, INSTRUMENT));
+        }
+        site.offer(1, 90);
+
+        site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 1, INSTRUMENT));
+
+        assertThat(site.refusals).isEmpty();
     }
 
     @ParameterizedTest
