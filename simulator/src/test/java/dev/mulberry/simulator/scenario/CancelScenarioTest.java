@@ -97,6 +97,23 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
+    void massCancelStopsALaterPostingOfASiteThatHadNotHeardOfIt() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        SimulatedClient trader = connectTrader("a");
+        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "c");
+        remoteDealer.setLastRequestId(1_000_000);
+        runForMillis(300);
+        dropMessages(Links.oneWay("a", "c").or(Links.oneWay("b", "c")).and(Scenario::isEventBatch));
+
+        cancelAll(dealer);
+        runForMillis(800);
+        postOffer(remoteDealer, 90);
+
+        assertThat(buyLocally(trader, 1)).isZero();
+    }
+
+    @Test
     void retirementKeepsASurvivorsCancelThatOvertookItsLog() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
