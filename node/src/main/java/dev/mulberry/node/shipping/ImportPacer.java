@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ImportPacer {
     /** Longer gaps between events count as this one, so that a sparse log is not imported needlessly slowly. */
-    private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 

@@ -171,7 +171,9 @@ final class OutboundStream {
         if (isBacklog) {
             lastBulkIndex = Math.max(lastBulkIndex, nextIndex - 1);
         }
-        long pauseNanos = isBacklog ? computePauseNanos(lastTimestamp - firstTimestamp) : 0;
+        long pauseNanos = isBacklog
+                ? computePauseNanos(Math.min(lastTimestamp - firstTimestamp, sentCount * ImportPacer.MAX_GAP_NANOS))
+                : 0;
         pausedUntilNanos = pauseNanos > 0 ? getNowNanos() - readNanos + pauseNanos : 0;
         if (sentCount == 0) {
             suspendSending();
