@@ -36,6 +36,8 @@ public final class WaitingOrders extends RequestRows {
     private static final int PRICE_PROTECTION_BPS = LAYOUT.addInt();
     private static final int SUSPENDED = LAYOUT.addInt();
     private static final int DEADLINE_NANOS = LAYOUT.addLong();
+    private static final int GATHERING_COLUMNS = LAYOUT.addLongs(Treaps.COLUMN_COUNT);
+    private static final int GATHERING = LAYOUT.addInt();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -45,6 +47,7 @@ public final class WaitingOrders extends RequestRows {
     private final Books books;
     private final Treaps priorityTrees;
     private final Treaps timers;
+    private final Treaps gatheringTrees;
     private final CircularLists accountLists;
     private final Table bookTotals;
 
@@ -58,6 +61,7 @@ public final class WaitingOrders extends RequestRows {
         timers = new Treaps(store.createTable("waitingOrders.timerRoot", 1), 0, table, TIMER_COLUMNS);
         store.addScalar("waitingOrders.nextTimerNanos", () -> nextTimerNanos, value -> nextTimerNanos = value);
         nextTimerNanos = NEVER;
+        gatheringTrees = new Treaps(store.createTable("waitingOrders.gatheringRoots", 1), 0, table, GATHERING_COLUMNS);
         accountLists =
                 new CircularLists(store, "waitingOrders.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_REVIEW_CURSOR + 1);
@@ -216,12 +220,34 @@ public final class WaitingOrders extends RequestRows {
         return getBookTotal(book, BOOK_TIMER_COUNT) > 0;
     }
 
+    /** Lists the order among its book's gathering orders until its timer changes. */
+    public void markGathering(int row) {
+        table.setInt(row, GATHERING, 1);
+        gatheringTrees.insert(getBook(row), row, getTimestamp(row), row);
+    }
+
+    public boolean isGathering(int row) {
+        return table.getInt(row, GATHERING) != 0;
+    }
+
+    public int findOldestGathering(int book) {
+        return books.hasWaitingOrders(book) ? gatheringTrees.findFirst(book) : NO_ROW;
+    }
+
+    public int findNextGathering(int row) {
+        return gatheringTrees.findNext(row);
+    }
+
     public boolean hasTimer(int row) {
         return table.getInt(row, TIMER_SET) != 0;
     }
 
     /** Replaces the order's timer; {@link #NEVER} removes it. */
     public void setTimer(int row, long timeNanos) {
+        if (isGathering(row)) {
+            gatheringTrees.remove(getBook(row), row);
+            table.setInt(row, GATHERING, 0);
+        }
         if (hasTimer(row)) {
             timers.remove(TIMER_TREE, row);
             bookTotals.add(getBook(row), BOOK_TIMER_COUNT, -1);

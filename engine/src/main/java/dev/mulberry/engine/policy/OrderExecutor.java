@@ -347,6 +347,9 @@ final class OrderExecutor {
             pacer.chargeRows(orders.getAccountId(row), WorkBudget.ROWS_PER_STEP);
         }
         orders.setTimer(row, Math.min(timeNanos, getWaitEndNanos(row)) + delayNanos);
+        if (state.controls().getRulesVersion() >= QuotaGranter.PRICED_WITHHOLDING_RULES_VERSION) {
+            orders.markGathering(row);
+        }
     }
 
     /** Returns the end of the order's quota wait. A resting order has one only while it awaits a better price. */

@@ -22,6 +22,9 @@ import dev.mulberry.engine.state.Table;
  * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
  */
 final class QuotaGranter {
+    /** Under earlier rules, a site withholds a quantity whatever its price, and sends its best prices nevertheless. */
+    static final int PRICED_WITHHOLDING_RULES_VERSION = 5;
+
     private static final int MAX_EXAMINED_ROWS = 32;
 
     private static final RowLayout CLAIM_LAYOUT = new RowLayout();
@@ -51,6 +54,11 @@ final class QuotaGranter {
 
     private final int localSite;
     private final Order order = new Order();
+
+    /** What the older orders need of this site's quota. Valid during one grant, so not part of the state. */
+    private long olderQuantity;
+    /** Likewise, this site's quota within the widest of their limits. */
+    private long maxUsableQuantity;
 
     QuotaGranter(
             ShardState state,
@@ -172,11 +180,11 @@ final class QuotaGranter {
             return;
         }
         long surplus = trees.sumThrough(grant.book, localSite, grant.limitRank);
-        long withheld = surplus == 0 ? 0 : sumOlderOrders(grant.book, grant.requester, grant.timestamp);
-        // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
-        if (withheld < surplus && (withheld == 0 || !state.books().hasMinimums(grant.book))) {
+        long withheld = surplus == 0 ? 0 : computeWithheldQuantity();
+        if (withheld < surplus) {
             search.beginSearch(/* isLong= */ true);
-            mover.moveBestQuota(
+            mover.moveQuotaAfter(
+                    withholdsByPrice() ? withheld : 0,
                     grant.book,
                     grant.limitRank,
                     grant.orderQuantity,
@@ -187,26 +195,52 @@ final class QuotaGranter {
         }
     }
 
-    /** Sums the local orders that are older than the requester's and that the venue could fill. */
-    private long sumOlderOrders(int book, int requester, long timestamp) {
-        long sum = 0;
-        int row = orders.findBest(book);
+    /** Returns how much of this site's quota, from the best price on, is for fillable orders that are older than the requester's. */
+    private long computeWithheldQuantity() {
+        olderQuantity = 0;
+        maxUsableQuantity = 0;
+        int row = orders.findBest(grant.book);
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
-            long localTimestamp = orders.getTimestamp(row);
-            boolean older = localTimestamp < timestamp || (localTimestamp == timestamp && localSite < requester);
             state.budget().spendRows(1);
-            if (older && isFillable(row)) {
-                sum += order.getRemaining();
+            if (!orders.isGathering(row) && isOlderThanRequest(row)) {
+                addIfFillable(row);
             }
             row = orders.findNextInBook(row);
         }
-        return sum;
+        row = orders.findOldestGathering(grant.book);
+        for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS && isOlderThanRequest(row); count++) {
+            state.budget().spendRows(1);
+            addIfFillable(row);
+            row = orders.findNextGathering(row);
+        }
+        // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
+        return state.books().hasMinimums(grant.book) ? maxUsableQuantity : Math.min(olderQuantity, maxUsableQuantity);
+    }
+
+    private boolean isOlderThanRequest(int row) {
+        long timestamp = orders.getTimestamp(row);
+        return timestamp < grant.timestamp || (timestamp == grant.timestamp && localSite < grant.requester);
+    }
+
+    private void addIfFillable(int row) {
+        if (isFillable(row)) {
+            long usable =
+                    withholdsByPrice() ? trees.sumThrough(grant.book, localSite, order.getLimitRank()) : Long.MAX_VALUE;
+            olderQuantity += Math.min(order.getRemaining(), usable);
+            maxUsableQuantity = Math.max(maxUsableQuantity, usable);
+        }
+    }
+
+    private boolean withholdsByPrice() {
+        return state.controls().getRulesVersion() >= PRICED_WITHHOLDING_RULES_VERSION;
     }
 
     /** If a short search cannot tell, the order's own long search has: it is gathering only if it is fillable. */
     private boolean isFillable(int row) {
         search.beginSearch(/* isLong= */ false);
-        return quotaRequester.isFillableVenueWide(orders.loadOrder(row, order))
+        int sites =
+                withholdsByPrice() ? state.contacts().getAvailableSites() | Sites.toSet(grant.requester) : Sites.ALL;
+        return quotaRequester.isFillableFrom(orders.loadOrder(row, order), sites)
                 || (search.isReached() && orders.hasTimer(row) && !orders.isSuspended(row));
     }
 }

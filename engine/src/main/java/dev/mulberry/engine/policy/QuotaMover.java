@@ -82,11 +82,27 @@ public final class QuotaMover {
      * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
      */
     void moveBestQuota(int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
+        moveQuotaAfter(0, book, limitRank, orderQuantity, recipient, quantity, search);
+    }
+
+    /** Like {@link #moveBestQuota}, but keeps {@code withheldQuantity} of the best prices here. */
+    void moveQuotaAfter(
+            long withheldQuantity,
+            int book,
+            long limitRank,
+            long orderQuantity,
+            int recipient,
+            long quantity,
+            SearchLimit search) {
         SumTrees trees = postings.getTrees();
         long missing = quantity;
         int skippedCount = 0;
         int visitedCount = 0;
-        int posting = trees.findFirstWeighted(book, localSite);
+        int posting = trees.findByPrefixSum(book, localSite, withheldQuantity);
+        long firstRank = posting == NO_ROW ? 0 : postings.getRank(posting);
+        long firstRankSurplus = withheldQuantity == 0
+                ? Long.MAX_VALUE
+                : trees.sumThrough(book, localSite, firstRank) - withheldQuantity;
         while (posting != NO_ROW
                 && missing > 0
                 && postings.getRank(posting) <= limitRank
@@ -97,7 +113,12 @@ public final class QuotaMover {
                 long proposed = postings.getMinQuantity(posting) > 0
                         ? Long.MAX_VALUE
                         : state.controls().getInstruments().roundUpToLot(postings.getInstrumentId(posting), missing);
-                moved = moveQuota(posting, recipient, proposed);
+                moved = moveQuota(
+                        posting,
+                        recipient,
+                        postings.getRank(posting) == firstRank
+                                ? Math.min(proposed, firstRankSurplus - (quantity - missing))
+                                : proposed);
             }
             missing -= moved;
             skippedCount += moved == 0 ? 1 : 0;

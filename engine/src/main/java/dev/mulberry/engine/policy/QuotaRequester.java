@@ -77,12 +77,17 @@ final class QuotaRequester {
 
     /** Returns whether the order could trade if every site's quota were here. It discards the last plan. */
     boolean isFillableVenueWide(Order order) {
+        return isFillableFrom(order, Sites.ALL);
+    }
+
+    /** Returns whether the order could trade if the quota of {@code sites} were here. It discards the last plan. */
+    boolean isFillableFrom(Order order, int sites) {
         long total = 0;
         for (int site = 0; site < state.settings().siteCount(); site++) {
-            total += trees.sumThrough(order.getBook(), site, order.getLimitRank());
+            total += Sites.contains(sites, site) ? trees.sumThrough(order.getBook(), site, order.getLimitRank()) : 0;
         }
         return total >= order.getRequiredQuantity()
-                && (!state.books().hasMinimums(order.getBook()) || planByPosting(order, Sites.ALL));
+                && (!state.books().hasMinimums(order.getBook()) || planByPosting(order, sites));
     }
 
     /**
