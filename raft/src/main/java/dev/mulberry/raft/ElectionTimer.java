@@ -60,7 +60,9 @@ final class ElectionTimer {
      * nonce, which spreads the groups of a failed node over the survivors. Those that are unfit to lead go last.
      */
     void scheduleElection(int lostLeaderId, long leaderNonce) {
-        List<Integer> successors = state.log.getConfiguration().getOtherVoters(lostLeaderId);
+        List<Integer> successors = state.log.getConfiguration().getOtherVoters(lostLeaderId).stream()
+                .filter(voterId -> voterId == state.nodeId || !state.host.isOutOfService(voterId))
+                .toList();
         int rank = successors.isEmpty()
                 ? 0
                 : Math.floorMod(leaderNonce + successors.indexOf(state.nodeId), successors.size());

@@ -52,4 +52,9 @@ public interface RaftHost {
 
     /** Reports that this replica no longer waits for a voter that is down, because its witness has answered. */
     default void onRecoveringFromWitness() {}
+
+    /** Returns whether {@code nodeId} is known to avoid leading, so that no election waits for its turn. */
+    default boolean isOutOfService(int nodeId) {
+        return false;
+    }
 }

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,9 @@ public final class PlacementService implements LoopService {
         if (data.getVersion() != referenceDataVersion) {
             referenceDataVersion = data.getVersion();
             node.setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
+            node.setOutOfServiceNodeIds(node.getTopology().getNodeIds(node.getSite()).stream()
+                    .filter(nodeId -> NodeState.readState(data, nodeId) != NodeState.ACTIVE)
+                    .collect(Collectors.toUnmodifiableSet()));
         }
         if (control.getControlReplica().isLeader()) {
             return Math.min(pollSurvey(nowNanos), controlGroupExecutor.poll(nowNanos));

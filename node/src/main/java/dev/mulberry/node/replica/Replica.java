@@ -397,6 +397,11 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     private final class RaftCallbacks implements RaftHost {
         @Override
+        public boolean isOutOfService(int nodeId) {
+            return node.getOutOfServiceNodeIds().contains(nodeId);
+        }
+
+        @Override
         public void send(int nodeId, DirectBuffer message, int offset, int length) {
             sender.sendToReplica(nodeId, message, offset, length);
         }

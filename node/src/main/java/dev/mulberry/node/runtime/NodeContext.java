@@ -7,6 +7,7 @@ import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.raft.DiskSpace;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +41,7 @@ public final class NodeContext {
                     .toArray(DiskSpace[]::new));
     private volatile long catchUpEndNanos;
     private volatile boolean draining;
+    private volatile Set<Integer> outOfServiceNodeIds = Set.of();
     private volatile boolean warmingUp;
     private volatile boolean shuttingDown;
     private volatile Supplier<String> otherSiteAddresses = () -> "";
@@ -232,6 +234,15 @@ public final class NodeContext {
     /** Returns whether an operator has asked this node to hand over its leaderships. */
     public boolean isDraining() {
         return draining;
+    }
+
+    /** Returns the nodes of this site that an operator has drained or removed. */
+    public Set<Integer> getOutOfServiceNodeIds() {
+        return outOfServiceNodeIds;
+    }
+
+    public void setOutOfServiceNodeIds(Set<Integer> nodeIds) {
+        outOfServiceNodeIds = nodeIds;
     }
 
     public void setDraining(boolean draining) {
