@@ -14,6 +14,7 @@ import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 
 /** Takes each order from its first match to its end, and schedules the steps of waiting orders, grants and parking. */
@@ -31,6 +32,7 @@ public final class OrderProcessor {
     private static final int STEPS_PER_PARKING_REVIEW = 8;
 
     private static final int WEIGHTED_STEPS_RULES_VERSION = 2;
+    private static final int TRADABLE_DEMAND_RULES_VERSION = 5;
 
     private final ShardState state;
     private final Postings postings;
@@ -179,9 +181,26 @@ public final class OrderProcessor {
         int book = filledBook != NO_ROW
                 ? filledBook
                 : state.books().findOrCreate(firstEvent.getInstrumentId(), Books.getOppositeSide(firstEvent.getSide()));
+        if (filledBook == NO_ROW && isUntradable(book, firstEvent)) {
+            return;
+        }
         recordOrder(
                 book, site, firstEvent.get(EventField.FILLED_QUANTITY) + firstEvent.get(EventField.REMAINING_QUANTITY));
         policies.getCurrent().onRemoteOrder(book, site);
+    }
+
+    /** An order that the book's postings cannot fill uses no quota. One for an empty book is demand for the next posting. */
+    private boolean isUntradable(int book, Event firstEvent) {
+        if (state.controls().getRulesVersion() < TRADABLE_DEMAND_RULES_VERSION
+                || firstEvent.getType() == EventType.FILL) {
+            return false;
+        }
+        long bestRank = state.postings().findBestRank(book, Postings.WEIGHT_OFFERED);
+        return bestRank != Postings.NO_RANK
+                && (firstEvent.get(EventField.REASON) == Reason.SOLD_OUT.value()
+                        || bestRank
+                                > Books.computeRank(
+                                        state.books().getPostingSide(book), firstEvent.get(EventField.PRICE)));
     }
 
     private void recordOrder(int book, int site, long quantity) {

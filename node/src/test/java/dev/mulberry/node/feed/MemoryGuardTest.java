@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
     /** A thousandth of the default heap. */
@@ -131,6 +132,28 @@ class MemoryGuardTest {
         assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.NODE_AT_LIMIT);
         assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
         assertThat(submitCommand(1, writePost(2))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    @ExpectedToFail("Free rows are reused only in their own shard")
+    void shardsThatOneDealerHasEmptiedLeaveRoomForAnother() {
+        createEngines(1);
+        IntStream.range(1, SHARD_COUNT).forEach(shardId -> {
+            long firstId = requestId + 1;
+            IntStream.range(0, countAdmitted(_ -> shardId, _ -> writePost(1)))
+                    .forEach(index -> submitCommand(shardId, writeCancel(firstId + index)));
+        });
+
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isEqualTo(ACCOUNT_LIMIT);
+    }
+
+    @Test
+    @ExpectedToFail("The table of remembered requests has no limit per account")
+    void requestsOfOneAccountLeaveRoomForAnotherInItsShard() {
+        createEngines(1);
+        countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.IOC));
+
+        assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
     }
 
     private void createEngines(int siteCount) {
