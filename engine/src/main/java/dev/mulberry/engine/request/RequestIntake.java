@@ -87,6 +87,9 @@ public final class RequestIntake {
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         request.priceProtectionBps = orderDecoder.priceProtectionBps();
         order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
+        if (RequestRules.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
+            orderProcessor.reviewAfterResume(request.instrumentId);
+        }
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
 
