@@ -31,6 +31,7 @@ public final class Checkers {
     private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
+    private final OperatorChangeChecker operatorChangeChecker = new OperatorChangeChecker();
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -113,6 +114,8 @@ public final class Checkers {
             }
             withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
+            operatorChangeChecker.checkApplication(
+                    getViewKey(), shard.getShardId(), origin, runningHash, event, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
         }
 
@@ -161,6 +164,7 @@ public final class Checkers {
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
+            operatorChangeChecker.checkCommit(getViewKey(), committed, shard.getEngine());
             escrowChecker.checkCommit(committed);
             deadlineChecker.checkCommit(
                     committed,
