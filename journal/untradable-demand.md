@@ -9,6 +9,9 @@
 **Fix.** Another site's order is no demand if the book has postings and they cannot fill it. A site still counts all of its own orders,
 which keeps a lookup out of the fill path.
 
+Ignoring every such order failed `BlockBookTest`, because a book's first orders tell whether it trades in blocks. A site's first four
+therefore still count.
+
 **Test.** `ContendedQuotaTest.ordersThatCannotTradeAreNoDemand`.
 
 **Cost.** One tree lookup per imported order without a fill. Rules version 5.

@@ -17,7 +17,7 @@ import dev.mulberry.engine.state.Table;
  */
 final class BlockDetector {
     private static final int FIRST_RULES_VERSION = 4;
-    private static final int MIN_HISTORY_ORDER_COUNT = 4;
+    static final int MIN_HISTORY_ORDER_COUNT = 4;
     private static final int MIN_BOOK_SCORE = 2;
 
     /** The shard's assumption changes when its score reaches this or 0. */

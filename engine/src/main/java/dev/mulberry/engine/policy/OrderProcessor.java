@@ -181,7 +181,9 @@ public final class OrderProcessor {
         int book = filledBook != NO_ROW
                 ? filledBook
                 : state.books().findOrCreate(firstEvent.getInstrumentId(), Books.getOppositeSide(firstEvent.getSide()));
-        if (filledBook == NO_ROW && isUntradable(book, firstEvent)) {
+        if (filledBook == NO_ROW
+                && policies.getForecast().getOrderCount(book, site) >= BlockDetector.MIN_HISTORY_ORDER_COUNT
+                && isUntradable(book, firstEvent)) {
             return;
         }
         recordOrder(
