@@ -100,10 +100,14 @@ public final class CsvFile {
 
     private static boolean isDataRow(CsvRecord record, Header header, Consumer<CsvRow> handler) {
         try {
-            CsvRow row = new CsvRow(header, record.getStartingLineNumber(), record.getFields());
-            if (header.columns().stream().filter(row::hasValue).count() < 2) {
+            if (record.getFields().stream()
+                            .limit(header.columns().size())
+                            .filter(field -> !CsvRow.stripField(field).isEmpty())
+                            .count()
+                    < 2) {
                 return false;
             }
+            CsvRow row = new CsvRow(header, record.getStartingLineNumber(), record.getFields());
             handler.accept(row);
             return true;
         } catch (IllegalArgumentException e) {

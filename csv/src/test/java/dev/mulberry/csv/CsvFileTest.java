@@ -78,6 +78,15 @@ class CsvFileTest {
                 .withMessageContaining(expectedMessage);
     }
 
+    @Test
+    void refusesADataRowAboveTheHeaderWhoseSecondValueIsIgnored() throws IOException {
+        Path file = Files.writeString(directory.resolve("sorted.csv"), "EE,one\nsymbol,note\nTT,two\n");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> CsvFile.readRows(file, List.of("symbol"), List.of(), List.of("note"), _ -> {}))
+                .withMessageContaining("line 1: this row reads as data");
+    }
+
     private List<String> readRows(byte[] content) throws IOException {
         List<String> rows = new ArrayList<>();
         CsvFile.readRows(
