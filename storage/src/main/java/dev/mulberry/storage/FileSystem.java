@@ -29,6 +29,9 @@ public interface FileSystem {
     /** Durably moves {@code source} over {@code target}. Within one directory the replacement is atomic. */
     void move(String source, String target) throws IOException;
 
+    /** Like {@link #move}, but returns false and changes nothing if {@code target} exists, even if another process is creating it. */
+    boolean moveIfAbsent(String source, String target) throws IOException;
+
     /**
      * Like {@link #move} within one directory, but may leave the replaced file at {@code source}, to be overwritten.
      * Freeing its blocks instead would delay concurrent commits; see journal/background-write-pacing.md.

@@ -7,8 +7,11 @@ import static dev.mulberry.storage.file.DurableFiles.syncPath;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -71,13 +74,38 @@ public final class LocalFileSystem implements FileSystem {
             Files.move(sourceFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
         } catch (AtomicMoveNotSupportedException e) {
             // The target is on another volume, so the copy must be durable before the source is deleted.
-            Files.copy(sourceFile, targetFile, StandardCopyOption.REPLACE_EXISTING);
+            // It is written in place, because unlinking it would free a name that moveIfAbsent has reserved.
+            try (InputStream input = Files.newInputStream(sourceFile);
+                    OutputStream output = Files.newOutputStream(targetFile)) {
+                input.transferTo(output);
+            }
             syncPath(targetFile);
         }
         syncDirectoryEntry(targetFile);
         if (!getDirectory(sourceFile).equals(getDirectory(targetFile))) {
             Files.deleteIfExists(sourceFile);
             syncDirectoryEntry(sourceFile);
+        }
+    }
+
+    @Override
+    public boolean moveIfAbsent(String source, String target) throws IOException {
+        Path targetFile = root.resolve(target);
+        createDirectory(getDirectory(targetFile));
+        try {
+            Files.createFile(targetFile);
+        } catch (FileAlreadyExistsException e) {
+            return false;
+        }
+        try {
+            move(source, target);
+            return true;
+        } catch (IOException e) {
+            // Another process may rely on a complete copy. An incomplete one would only take up space.
+            if (exists(source) && Files.size(targetFile) < Files.size(root.resolve(source))) {
+                Files.delete(targetFile);
+            }
+            throw e;
         }
     }
 

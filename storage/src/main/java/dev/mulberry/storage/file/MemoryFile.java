@@ -1,5 +1,6 @@
 package dev.mulberry.storage.file;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ final class MemoryFile {
     private byte[] bytes;
 
     private int size;
+    private long unreadablePosition = -1;
 
     MemoryFile(byte[] contents) {
         bytes = contents.clone();
@@ -32,7 +34,14 @@ final class MemoryFile {
         return Arrays.copyOf(bytes, size);
     }
 
-    int read(long position, byte[] destination, int offset, int length) {
+    void setUnreadablePosition(long position) {
+        unreadablePosition = position;
+    }
+
+    int read(long position, byte[] destination, int offset, int length) throws IOException {
+        if (position <= unreadablePosition && unreadablePosition < position + length) {
+            throw new IOException("Input/output error");
+        }
         if (position >= size) {
             return 0;
         }

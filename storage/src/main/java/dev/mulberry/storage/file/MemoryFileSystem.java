@@ -57,6 +57,15 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
+    public boolean moveIfAbsent(String source, String target) throws IOException {
+        if (exists(target)) {
+            return false;
+        }
+        move(source, target);
+        return true;
+    }
+
+    @Override
     public void moveAndRecycle(String source, String target) throws IOException {
         MemoryFile replaced = files.get(target);
         move(source, target);
@@ -103,6 +112,11 @@ public final class MemoryFileSystem implements FileSystem {
     /** Removes a file, whatever faults are injected. Open handles keep it. */
     public void removeFile(String path) {
         files.remove(path);
+    }
+
+    /** Makes each read of the byte at {@code position} fail, as a bad sector does. */
+    public void failReadsAt(String path, long position) {
+        getFile(path).setUnreadablePosition(position);
     }
 
     /** Inverts one bit of an existing file, also for open handles. */
@@ -182,7 +196,7 @@ public final class MemoryFileSystem implements FileSystem {
         }
 
         @Override
-        public int read(long position, byte[] destination, int offset, int length) {
+        public int read(long position, byte[] destination, int offset, int length) throws IOException {
             return file.read(position, destination, offset, length);
         }
 

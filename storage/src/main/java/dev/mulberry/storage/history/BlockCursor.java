@@ -33,7 +33,10 @@ final class BlockCursor implements Closeable {
     }
 
     BlockHeader readHeader() throws IOException {
-        BlockHeader header = BlockHeader.readFrom(file, fileOffset);
+        BlockHeader header = BlockHeader.decode(readBytes(0, BlockHeader.SIZE_BYTES), 0);
+        if (header == null) {
+            throw new CorruptDataException("history block header at position " + fileOffset + " is damaged");
+        }
         if (!header.previous().equals(position)) {
             throw new CorruptDataException("history block follows " + header.previous() + ", expected " + position);
         }
@@ -65,12 +68,23 @@ final class BlockCursor implements Closeable {
         file.close();
     }
 
+    /** A sector that the disk cannot read is damage like any other, because peers hold its events. */
+    private byte[] readBytes(int offset, int length) throws CorruptDataException {
+        try {
+            return file.readExactly(fileOffset + offset, length);
+        } catch (CorruptDataException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new CorruptDataException("history block after " + position + " is unreadable", e);
+        }
+    }
+
     private byte[] readBody(BlockHeader header) throws IOException {
         return readSection(header.getBodyOffset(), header.bodyBytes(), header.bodyChecksum());
     }
 
     private byte[] readSection(int offset, int length, int expectedChecksum) throws IOException {
-        byte[] bytes = file.readExactly(fileOffset + offset, length);
+        byte[] bytes = readBytes(offset, length);
         if (FormatHeader.computeChecksum(bytes, 0, length) != expectedChecksum) {
             throw new CorruptDataException("history block after " + position + " does not match its checksum");
         }

@@ -1,8 +1,6 @@
 package dev.mulberry.storage.history;
 
-import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FormatHeader;
-import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +28,6 @@ record BlockHeader(
             new FormatHeader("history block", 0x324C424D, 2, FORMAT_1.fieldBytes());
     static final int SIZE_BYTES = FORMAT_1.getSizeBytes();
     static final int NOT_COMPRESSED = 0;
-
-    static BlockHeader readFrom(StorageFile file, long position) throws IOException {
-        BlockHeader header = decode(file.readExactly(position, SIZE_BYTES), 0);
-        if (header == null) {
-            throw new CorruptDataException("history block header at position " + position + " is damaged");
-        }
-        return header;
-    }
 
     /** Returns the intact header at {@code offset}, or null. */
     static @Nullable BlockHeader decode(byte[] bytes, int offset) throws IOException {

@@ -4,8 +4,11 @@ import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +106,7 @@ public final class HistoryArchive {
         String expiredDirectory = SegmentDirectory.formatExpiredDirectory(logName);
         try {
             for (ArchivedSegment segment : listSegments(expiredDirectory)) {
-                fileSystem.move(
+                archiveFile(
                         expiredDirectory + "/" + segment.fileName(),
                         formatArchiveDirectory(logName) + "/" + segment.fileName());
                 progressCount.incrementAndGet();
@@ -116,6 +119,43 @@ public final class HistoryArchive {
         }
     }
 
+    /** Replaces no file: one of the same name may be another node's, and either of the two may be damaged. */
+    private void archiveFile(String source, String target) throws IOException {
+        String path = target;
+        for (int copyNumber = 1; !fileSystem.moveIfAbsent(source, path); copyNumber++) {
+            if (syncIfEqual(source, path)) {
+                fileSystem.delete(source);
+                return;
+            }
+            path = target + ".~" + copyNumber + "~";
+        }
+    }
+
+    /** Returns whether {@code target} has the contents of {@code source}, and if so makes it durable. */
+    private boolean syncIfEqual(String source, String target) throws IOException {
+        byte[] contents = readFile(source);
+        try {
+            if (!Arrays.equals(contents, readFile(target))) {
+                return false;
+            }
+        } catch (IOException e) {
+            warnUnreadable(target, e);
+            return false;
+        }
+        try (StorageFile file = fileSystem.open(target, OpenMode.PACED)) {
+            file.sync();
+            return true;
+        } catch (AccessDeniedException _) {
+            return false;
+        }
+    }
+
+    private byte[] readFile(String path) throws IOException {
+        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
+            return file.readExactly(0, Math.toIntExact(file.getSizeBytes()));
+        }
+    }
+
     /** Returns whether a segment in {@code directory} has advanced {@code page}. Those of two replicas may overlap. */
     private boolean scanDirectory(String directory, BlockScanner scanner, HistoryPage page) {
         long fromIndex = page.getNextIndex();
@@ -123,8 +163,11 @@ public final class HistoryArchive {
             String path = directory + "/" + segment.fileName();
             try (BlockCursor cursor = new BlockCursor(fileSystem.open(path, OpenMode.READ), segment.segment())) {
                 scanner.scanBlocks(cursor, segment.lastIndex(), page);
-            } catch (CorruptDataException _) {
+            } catch (CorruptDataException e) {
                 // The file has ended or is damaged. Another one may hold the event.
+                if (e.getCause() instanceof IOException readError) {
+                    warnUnreadable(path, readError);
+                }
             } catch (IOException e) {
                 warnUnreadable(path, e);
             }

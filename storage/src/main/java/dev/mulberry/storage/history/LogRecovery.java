@@ -91,12 +91,16 @@ final class LogRecovery {
         if (expected.equals(IndexAndHash.UNKNOWN)) {
             return new Result(gaps.removeLast().previous(), gaps, false);
         }
-        return gaps.getLast().last().equals(expected)
+        return !gaps.isEmpty() && gaps.getLast().last().equals(expected)
                 ? new Result(expected, gaps, false)
                 : cutLog(verifier.readPrefix(segments.getLast(), expected.index()), expected);
     }
 
     private Result cutLog(Prefix prefix, IndexAndHash expected) throws IOException {
+        if (prefix.getLastIndex() < expected.index()) {
+            throw new IOException(
+                    "history/" + directory.getLogName() + " fails intermittently after index " + prefix.getLastIndex());
+        }
         EventBatch partialBlock = prefix.partialBlock();
         boolean endsWithBlock = partialBlock.getEventCount() == 0;
         if (!expected.equals(endsWithBlock ? prefix.position() : partialBlock.getLastPosition())) {
