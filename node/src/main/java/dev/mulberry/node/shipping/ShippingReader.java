@@ -44,7 +44,9 @@ final class ShippingReader {
         if (tailLength < 0) {
             return;
         }
-        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
+        // A site that has not been upgraded sends blocks that end before the fields of schema version 3.
+        if (templateId == EventBatchDecoder.TEMPLATE_ID
+                && blockLength >= EventBatchDecoder.restrictionSequenceAEncodingOffset()) {
             batch.wrapAndApplyHeader(buffer, offset, header);
             readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
         } else if (templateId == HeartbeatDecoder.TEMPLATE_ID

@@ -1,0 +1,77 @@
+package dev.mulberry.node.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Messages of a site that runs release 0.5.0. They are encoded by hand, because the generated encoders write the current schema. */
+class ShippingReaderTest implements ShippingReader.Handler {
+    private static final short SCHEMA_ID = 6;
+    private static final short PREVIOUS_SCHEMA_VERSION = 2;
+
+    private final List<Object> receivedValues = new ArrayList<>();
+
+    @Test
+    void readsABatchOfThePreviousRelease() {
+        ByteBuffer message = beginMessage(/* templateId= */ 2, /* blockLength= */ 28);
+        message.put((byte) 1)
+                .putShort((short) 0)
+                .putLong(7)
+                .putLong(8)
+                .putLong(9)
+                .put((byte) 0);
+        readMessage(message.putInt(Long.BYTES).putLong(10));
+
+        assertThat(receivedValues).containsExactly(7L, 8L, 9L, 10L);
+    }
+
+    @Test
+    void readsAHeartbeatOfThePreviousRelease() {
+        ByteBuffer message = beginMessage(/* templateId= */ 1, /* blockLength= */ 199);
+        readMessage(message.putLong(7).put(new byte[199 - Long.BYTES]));
+
+        assertThat(receivedValues).containsExactly(7L);
+    }
+
+    @Override
+    public void onHeartbeat(int source, Heartbeat heartbeat) {
+        receivedValues.add(heartbeat.term());
+    }
+
+    @Override
+    public void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events) {
+        assertThat(List.of(batch.restrictionSequenceA(), batch.restrictionSequenceB(), batch.restrictionSequenceC()))
+                .allMatch(sequence -> sequence <= 0);
+        receivedValues.addAll(List.of(
+                batch.firstIndex(),
+                batch.lastHash(),
+                batch.importedPosition(),
+                events.getLong(0, ByteOrder.LITTLE_ENDIAN)));
+    }
+
+    @Override
+    public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {
+        receivedValues.add(cancel);
+    }
+
+    private static ByteBuffer beginMessage(int templateId, int blockLength) {
+        return ByteBuffer.allocate(512)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putShort((short) blockLength)
+                .putShort((short) templateId)
+                .putShort(SCHEMA_ID)
+                .putShort(PREVIOUS_SCHEMA_VERSION);
+    }
+
+    private void readMessage(ByteBuffer message) {
+        new ShippingReader(this).readMessage(0, new UnsafeBuffer(message), 0, message.position());
+    }
+}
