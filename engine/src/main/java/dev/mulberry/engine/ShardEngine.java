@@ -249,6 +249,11 @@ public final class ShardEngine {
         return state.controls().getCloseCount();
     }
 
+    /** Returns the number of the last applied close that cancels all postings, or 0. */
+    public int getPostingCloseCount() {
+        return state.controls().getPostingCloseCount();
+    }
+
     public long getControlVersion() {
         return state.controls().getVersion();
     }

@@ -32,6 +32,7 @@ final class ShardControlService implements ShardService {
     private final CommandWriter commands = new CommandWriter();
     private long proposedVersion;
     private int proposedCloseCount;
+    private int proposedPostingCloseCount;
     private long proposedInstrumentsVersion;
 
     ShardControlService(Shard shard, LongConsumer appliedVersionConsumer) {
@@ -59,6 +60,7 @@ final class ShardControlService implements ShardService {
     public void onLeadershipLost() {
         proposedVersion = 0;
         proposedCloseCount = 0;
+        proposedPostingCloseCount = 0;
         proposedInstrumentsVersion = 0;
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
@@ -88,9 +90,12 @@ final class ShardControlService implements ShardService {
 
     /** Precedes a resume of the same version. A shard that is still being upgraded applies the close once its rules have one. */
     private void proposeClose(ReferenceData data, ShardEngine engine) {
-        if (data.getCloseCount() > Math.max(proposedCloseCount, engine.getCloseCount())
-                && engine.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+        // A repeated close keeps its number, so it can raise postingCloseCount alone.
+        boolean isDue = data.getCloseCount() > Math.max(proposedCloseCount, engine.getCloseCount())
+                || data.getPostingCloseCount() > Math.max(proposedPostingCloseCount, engine.getPostingCloseCount());
+        if (isDue && engine.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
             proposedCloseCount = data.getCloseCount();
+            proposedPostingCloseCount = data.getPostingCloseCount();
             proposeCommand(commands.writeClose(data.getCloseCount(), data.getPostingCloseCount()));
         }
     }

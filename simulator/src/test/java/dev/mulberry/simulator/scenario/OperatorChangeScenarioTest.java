@@ -117,6 +117,30 @@ class OperatorChangeScenarioTest extends Scenario {
     }
 
     @Test
+    void repeatedCloseCancelsThePostingsThatTheFirstKept() {
+        postOffer(connectDealer("a"), 90);
+        runCommand("a", "close", "");
+        runCommand("a", "close", "cancel-postings");
+        runCommand("a", "resume", "");
+
+        assertThat(buy(connectTrader("b"), 90)).isZero();
+    }
+
+    @Test
+    void closeKeepsPostingsAfterOneSideOfACutCancelledEarlierOnes() {
+        Fault cut = dropMessages(Links.around("c"));
+        runCommand("a", "close", "");
+        runCommand("c", "close", "cancel-postings");
+        healFault(cut);
+        runCommand("a", "resume", "");
+        postOffer(connectDealer("a"), 90);
+        runCommand("a", "close", "");
+        runCommand("a", "resume", "");
+
+        assertThat(buy(connectTrader("b"), 90)).isEqualTo(90);
+    }
+
+    @Test
     void disableOnBothSidesOfACutRunsOnce() {
         SimulatedClient trader = connectTrader("b");
         Fault cut = dropMessages(Links.around("c"));
