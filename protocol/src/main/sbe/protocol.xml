@@ -255,7 +255,7 @@
     <field name="price" id="6" type="price" description="The limit"/>
     <field name="quantity" id="7" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="8" type="int64" description="Smallest sum of fills; 0 for none"/>
-    <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota, up to 60,000; 250 is usual, and 0 never waits"/>
+    <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota, up to 60,000; 250 is usual, and 0 never waits for quota"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="3"
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
   </sbe:message>
