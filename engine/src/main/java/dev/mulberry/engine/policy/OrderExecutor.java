@@ -46,10 +46,8 @@ final class OrderExecutor {
         UNOBTAINABLE,
         SOLD_OUT,
         OVER_LIMIT,
-        /** The deadline passed while the order waited for quota. */
-        WAIT_TIMED_OUT,
-        /** The deadline passed while the order was suspended. */
-        SUSPENSION_TIMED_OUT
+        /** The deadline passed before an attempt that might have filled the order. */
+        TIMED_OUT
     }
 
     private final ShardState state;
@@ -142,9 +140,7 @@ final class OrderExecutor {
         Order order = orders.loadOrder(row, waitingOrder);
         Outcome outcome;
         if (checksDeadlines() && clock.getElapsedNanos() - MAX_TIMER_DELAY_NANOS > orders.getDeadlineNanos(row)) {
-            outcome = orders.isSuspended(row) ? Outcome.SUSPENSION_TIMED_OUT : Outcome.WAIT_TIMED_OUT;
-            // The expiry prefetches quota, which must not continue the search of an earlier step.
-            search.beginSearch(/* isLong= */ false);
+            outcome = orders.isSuspended(row) ? Outcome.TIMED_OUT : classifyLateOrder(order);
         } else {
             outcome = runAttempt(order, row, quantityAhead, discount);
         }
@@ -212,6 +208,16 @@ final class OrderExecutor {
             return Outcome.SUSPENDED;
         }
         return search.isReached() ? Outcome.OVER_LIMIT : Outcome.SOLD_OUT;
+    }
+
+    /** An order that is too late to match reports a shortage only if one short search proves it. */
+    private Outcome classifyLateOrder(Order order) {
+        search.beginSearch(/* isLong= */ false);
+        if (matcher.isFillable(order, Matcher.MAX_FILLS_TO_MINIMUM)) {
+            return Outcome.TIMED_OUT;
+        }
+        Outcome shortage = classifyShortage(order);
+        return search.isReached() ? Outcome.TIMED_OUT : shortage;
     }
 
     /** While a site is retired, a release takes effect at once, so the order matches again after its own or a fill's release. */
@@ -291,8 +297,8 @@ final class OrderExecutor {
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
             case REQUEST_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
-            case UNOBTAINABLE, WAIT_TIMED_OUT -> Reason.NO_LOCAL_QUOTA;
-            case SUSPENSION_TIMED_OUT -> Reason.OVERLOADED;
+            case UNOBTAINABLE -> Reason.NO_LOCAL_QUOTA;
+            case TIMED_OUT -> Reason.OVERLOADED;
             case SOLD_OUT -> Reason.SOLD_OUT;
             case OVER_LIMIT -> Reason.QUANTITY_LIMIT;
         };

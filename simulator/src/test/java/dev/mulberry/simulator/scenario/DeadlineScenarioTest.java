@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No fill follows an order's quota wait or a posting's suspension timeout. The dealer is at site a, and the trader at site b. */
@@ -38,16 +39,17 @@ class DeadlineScenarioTest extends Scenario {
         trader = connectTrader("b");
     }
 
+    /** A site with a clock fault still imports, so only there does the quota precede the expiry. */
     @ParameterizedTest
-    @EnumSource
-    void queuedOrderExpiresDuringAnOutageAlthoughItsQuotaArrives(Outage outage) {
+    @CsvSource({"RESTART, NO_LOCAL_QUOTA", "PAUSE, NO_LOCAL_QUOTA", "CLOCK_FAULT, OVERLOADED"})
+    void queuedOrderExpiresDuringAnOutageAlthoughItsQuotaArrives(Outage outage, Reason expectedReason) {
         postOffer(dealer, 900);
         TrackedRequest<Order> order = queueOrder(3000);
 
         runOutage(outage, 10_000);
 
         assertThat(awaitFilledQuantity(order)).isZero();
-        assertThat(order.getReason()).isEqualTo(Reason.NO_LOCAL_QUOTA);
+        assertThat(order.getReason()).isEqualTo(expectedReason);
     }
 
     @ParameterizedTest
