@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 4 to 6 have replaced nodes 1 to 3, whose old disks name only each other. */
 class FormerMemberTest {
@@ -31,13 +32,27 @@ class FormerMemberTest {
 
     @Test
     void formerMembersFormNoSecondGroup() {
-        cluster.getNode(3).restartOn(new TestDisk());
-        cluster.getNode(2).restartOn(backupOfNode2);
-        cluster.getNode(1).restartOn(backupOfNode1);
-        cluster.runForMillis(5000);
+        restartFormerMembers();
 
         assertThat(cluster.nodes.subList(0, 3))
                 .noneMatch(node -> node.group.isMember() || node.group.isRecoveringVoter());
         cluster.commitEverywhere();
+    }
+
+    @Test
+    @ExpectedToFail
+    void formerMembersElectNoLeaderWhileTheCurrentOnesAreUnreachable() {
+        cluster.isolate(1, 2, 3);
+        restartFormerMembers();
+
+        assertThat(cluster.nodes.subList(0, 3))
+                .allMatch(node -> node.group.getStatus().leaderId() == RaftGroup.NO_NODE);
+    }
+
+    private void restartFormerMembers() {
+        cluster.getNode(3).restartOn(new TestDisk());
+        cluster.getNode(2).restartOn(backupOfNode2);
+        cluster.getNode(1).restartOn(backupOfNode1);
+        cluster.runForMillis(5000);
     }
 }

@@ -163,10 +163,19 @@ public final class ControlLoop implements Loop {
     public CompletableFuture<ChangeResult> commitEdit(Scope scope, int operatorId, Function<ChangeSet, String> edit) {
         CompletableFuture<String> summary = new CompletableFuture<>();
         return writer.commitEdit(scope == Scope.WRITER, changes -> {
+                    requireActiveSite();
                     changes.setAuthor(operatorId, readChangeTimeNanos(), node.getSite());
                     summary.complete(edit.apply(changes));
                 })
                 .thenCompose(changeId -> enforcement.awaitChange(changeId, summary.join()));
+    }
+
+    /** No other site imports the changes of a retired one. */
+    private void requireActiveSite() {
+        if (node.isSiteReplaced() || state.getData().isOwnInstallationRetired()) {
+            throw new CommandException(NodeId.formatName(node.getNodeId())
+                    + " belongs to a retired site. Nothing changed; send the command to another site with --site");
+        }
     }
 
     /** Returns reference time if the wall clock fails its check: a halt must work even then. */

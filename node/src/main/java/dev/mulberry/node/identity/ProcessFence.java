@@ -19,7 +19,10 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * Thread-safe.
  */
 public final class ProcessFence {
-    /** Limits the effect of a monotonic clock that stood still while its virtual machine was suspended. */
+    /**
+     * Limits the effect of a monotonic clock that stood still while its virtual machine was suspended. A process that has met no
+     * peer is exempt, because it is equivalent to one that has just started.
+     */
     private static final long MAX_UPTIME_FOR_RAISE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final int localNodeId;
@@ -29,6 +32,7 @@ public final class ProcessFence {
     private final AtomicLongArray generationsByNodeId = new AtomicLongArray(NodeId.LIMIT);
     private volatile List<Row> rows = List.of();
     private volatile boolean localProcessSuperseded;
+    private boolean hasMetPeer;
 
     public ProcessFence(int localNodeId, TimeSource timeSource) {
         this.localNodeId = localNodeId;
@@ -68,13 +72,14 @@ public final class ProcessFence {
                         nowNanos);
             }
         }
+        hasMetPeer = true;
     }
 
     private void mergeRow(Row row, long nowNanos) {
         if (row.nodeId() != localNodeId) {
             putRow(row);
         } else if (row.startNanos() < startNanos
-                && nowNanos - startNanos < MAX_UPTIME_FOR_RAISE_NANOS
+                && (!hasMetPeer || nowNanos - startNanos < MAX_UPTIME_FOR_RAISE_NANOS)
                 && !localProcessSuperseded) {
             // This process is the later one, and the wall clock was set back between the two starts.
             putRow(new Row(localNodeId, row.generation() + (startNanos - row.startNanos()), startNanos));

@@ -1,8 +1,10 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Queries;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.runtime.NodeId;
@@ -16,7 +18,9 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes have one node name, or a replaced site is still running. */
 class ReplacedHostScenarioTest extends Scenario {
@@ -78,11 +82,39 @@ class ReplacedHostScenarioTest extends Scenario {
         assertThat(getEngine("c").isRetired(NodeId.parseSiteName("c"), 0)).isTrue();
         assertThat(simulation.getNodes("c")).noneMatch(node -> node.getNode().isReady());
         assertThat(runCommand("a", "status")).contains("it refuses a process named c1", "incarnation 1 has replaced");
+        assertHaltIsRefused("c");
         trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
     }
 
     @Test
+    void retiredSiteRefusesOperatorChanges() {
+        startCluster();
+        simulation.declareSiteLost("c");
+        runCommand("a", "site.retire", "c");
+        runForMillis(1500);
+
+        assertHaltIsRefused("c");
+    }
+
+    @Test
     void emptyDiskAmongRetiredDisksAdoptsNoIdentity() {
+        verifyEmptyDiskAdoptsNoIdentity(/* isSiteCutOff= */ false);
+    }
+
+    @Test
+    @ExpectedToFail
+    void emptyDiskAmongRetiredDisksAdoptsNoIdentityWhileItsSiteIsCutOff() {
+        verifyEmptyDiskAdoptsNoIdentity(/* isSiteCutOff= */ true);
+    }
+
+    private void assertHaltIsRefused(String site) {
+        CompletableFuture<String> halt =
+                simulation.getOperator(site).sendQuery(Queries.runOperatorCommand("halt", List.of(List.of())));
+        simulation.runUntil("the halt is answered", halt::isDone);
+        assertThatThrownBy(halt::join).hasMessageContaining("belongs to a retired site");
+    }
+
+    private void verifyEmptyDiskAdoptsNoIdentity(boolean isSiteCutOff) {
         startCluster();
         List<SimulatedNode> peers = List.of(getNode("c1"), getNode("c2"));
         List<MemoryFileSystem> retiredDisks =
@@ -95,11 +127,18 @@ class ReplacedHostScenarioTest extends Scenario {
         List<MemoryFileSystem> currentDisks =
                 peers.stream().map(SimulatedNode::getDisk).toList();
 
+        Fault cut = dropMessages(Links.around("c").and(_ -> isSiteCutOff));
         peers.forEach(node -> restartOnDisk(node, retiredDisks.get(peers.indexOf(node))));
         restartOnDisk(getNode("c3"), new MemoryFileSystem());
         runForMillis(3000);
+        SiteIdentity identity = getNode("c3").getNode().getIdentityGuard().getIdentity();
 
-        assertThat(getNode("c3").getNode().getIdentityGuard().getIdentity()).isEqualTo(SiteIdentity.UNKNOWN);
+        cut.heal();
         peers.forEach(node -> restartOnDisk(node, currentDisks.get(peers.indexOf(node))));
+        if (!identity.equals(SiteIdentity.UNKNOWN)) {
+            // The checks after the test need a site that recovers.
+            restartOnDisk(getNode("c3"), new MemoryFileSystem());
+        }
+        assertThat(identity).isEqualTo(SiteIdentity.UNKNOWN);
     }
 }
