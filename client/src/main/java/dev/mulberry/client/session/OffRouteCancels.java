@@ -4,7 +4,9 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Reason;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ final class OffRouteCancels implements SessionListener {
     private final SessionListener listener;
 
     private Connector connector;
+    private List<List<InetSocketAddress>> otherSites = List.of();
     private @Nullable SessionCore session;
 
     OffRouteCancels(
@@ -31,10 +34,16 @@ final class OffRouteCancels implements SessionListener {
         this.listener = listener;
     }
 
+    /** The second session needs {@code addresses} to relay a cancel if its own logon fails. */
+    void setOtherSites(List<List<InetSocketAddress>> addresses) {
+        otherSites = addresses;
+    }
+
     void sendCancel(Cancel cancel) {
         if (session == null || session.isClosed()) {
             openCancelsById.clear();
             session = sessionFactory.apply(connector, this);
+            session.setOtherSites(otherSites);
         }
         openCancelsById.putIfAbsent(cancel.requestId(), cancel);
         session.sendRequest(cancel);

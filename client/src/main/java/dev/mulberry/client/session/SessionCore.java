@@ -29,6 +29,7 @@ import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,6 +207,12 @@ public final class SessionCore {
         return prefetchedObjects;
     }
 
+    /** Sets the addresses to which unanswered cancels are relayed, by site. */
+    void setOtherSites(List<List<InetSocketAddress>> addresses) {
+        cancelRelay.setOtherSites(addresses);
+        offRouteCancels.setOtherSites(addresses);
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -296,7 +303,7 @@ public final class SessionCore {
         public void onActivated(LogonDetails newLogon, GatewayLink link) {
             logon = newLogon;
             updatePrefetchedObjects(newLogon, link);
-            cancelRelay.setOtherSites(link.getOtherSites());
+            setOtherSites(link.getOtherSites());
             window.startLink(link);
             FrameWriter writer = link.getWriter();
             boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();

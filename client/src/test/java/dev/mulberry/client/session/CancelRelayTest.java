@@ -68,6 +68,21 @@ class CancelRelayTest extends SessionFixture {
     }
 
     @Test
+    void cancelOutsideTheLeaderRouteIsRelayedWhileItsSiteIsDown() {
+        startSession(OPTIONS.withLeaderRoute(new LeaderRoute(0, ~(1L << FakeSite.SHARD))));
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        sendRequest(new Cancel(2, BOND, 1));
+
+        advanceMillis(DELAY_MILLIS);
+
+        assertThat(siteB.connections)
+                .flatMap(connection -> connection.requestIds)
+                .containsExactly(2L);
+        answerCancel(siteB, 2, 9);
+        assertEvents("relayed 2 to 1");
+    }
+
+    @Test
     void closingTheSessionClosesItsRelay() {
         startSession(OPTIONS);
         sendRequest(new Cancel(2, BOND, 1));

@@ -75,6 +75,14 @@ public final class CancelScopes extends RequestRows {
         return findRecent(scope, requestId) != NOT_RECENT;
     }
 
+    /** Returns whether only other sites have logged the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
+    public boolean isRemoteAndAcceptedAfter(int scope, long requestId, long timestamp) {
+        int slot = findRecent(scope, requestId);
+        return slot != NOT_RECENT
+                && table.get(scope, getCopyColumns(localSite) + slot) == 0
+                && table.get(scope, SLOT_LIMITS + slot) > timestamp + MAX_CLOCK_DIFFERENCE_NANOS;
+    }
+
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
         mergeOldestRecent(scope);

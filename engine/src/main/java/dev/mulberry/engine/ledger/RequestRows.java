@@ -40,7 +40,7 @@ public class RequestRows extends KeyedRows {
         return insertRow(packIds(accountId, instrumentId), requestId);
     }
 
-    static long packIds(int accountId, int instrumentId) {
+    public static long packIds(int accountId, int instrumentId) {
         return ((long) accountId << Integer.SIZE) | Integer.toUnsignedLong(instrumentId);
     }
 

@@ -1,9 +1,14 @@
 package dev.mulberry.engine.request;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
@@ -51,11 +56,15 @@ final class DeferredCancels {
     private final RowQueue queue;
     private final RowMeter meter;
 
+    /** An index of the mass cancels in {@link #queue}, by scope and request id. */
+    private final KeyedRows massCancelIds;
+
     DeferredCancels(ShardState state) {
         StateStore store = state.store();
         clock = state.clock();
         controls = state.controls();
         queue = new RowQueue(store, "deferredCancels.queue", DEFERRAL_CLOCK + 1);
+        massCancelIds = new KeyedRows(store, "deferredCancels.massCancelIds", KeyedRows.createLayout());
         meter = store.getRowMeter();
         meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
     }
@@ -83,7 +92,16 @@ final class DeferredCancels {
                     row,
                     DEFERRAL_CLOCK,
                     clock.getWallNanos() == HybridTimestamp.UNSTAMPED ? SHARD_CLOCK : HYBRID_CLOCK);
+            if (isMassCancel(kind)) {
+                massCancelIds.insertRow(RequestRows.packIds(cancel.accountId, cancel.instrumentId), cancel.requestId);
+            }
         }
+    }
+
+    /** Returns whether {@code request} will be a repeat once the queued mass cancels have run. */
+    boolean containsMassCancel(Request request) {
+        return findMassCancelRow(request, request.instrumentId) != NO_ROW
+                || findMassCancelRow(request, ALL_INSTRUMENTS) != NO_ROW;
     }
 
     /** Moves the oldest cancel into {@code cancel} and returns its kind. Its age then includes the deferral. */
@@ -97,7 +115,22 @@ final class DeferredCancels {
         long deferralMillis = computeDeferralMillis(row);
         cancel.ageMillis = Math.min(queue.get(row, AGE_MILLIS), Long.MAX_VALUE - deferralMillis) + deferralMillis;
         meter.addRows(cancel.accountId, -1);
-        return (int) queue.removeHead();
+        int kind = (int) queue.removeHead();
+        int idRow = isMassCancel(kind) ? findMassCancelRow(cancel, cancel.instrumentId) : NO_ROW;
+        if (idRow != NO_ROW) {
+            massCancelIds.deleteRow(idRow);
+        }
+        return kind;
+    }
+
+    private int findMassCancelRow(Request request, int instrumentId) {
+        return massCancelIds.getCount() == 0
+                ? NO_ROW
+                : massCancelIds.findRow(RequestRows.packIds(request.accountId, instrumentId), request.requestId);
+    }
+
+    private static boolean isMassCancel(int kind) {
+        return kind == KIND_MASS_CANCEL || kind == KIND_MASS_CANCEL_AFTER_RECONNECTION;
     }
 
     /** Never exceeds the advance of hybrid time, which stands still after clocks were set back. A higher age would spare earlier postings. */

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.MassCancelIds;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides what a mass cancel withdraws: all that each site accepted for the account before that site learnt of it, whatever the
@@ -19,6 +20,9 @@ import dev.mulberry.engine.ledger.Withdrawals;
 public final class MassCancels {
     /** The request id of a mass cancel that no client sent. It covers only what this site knows. */
     public static final long UNSOLICITED = Long.MAX_VALUE;
+
+    /** How long a copy may arrive after another site has accepted one: the client library's default request timeout. */
+    private static final long MAX_COPY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final ShardState state;
     private final Withdrawals withdrawals;
@@ -43,6 +47,16 @@ public final class MassCancels {
         // A withdrawal that was deferred under rules version 3 has become a mass cancel of its target's instrument.
         return isApplied(request.accountId, request.requestId, request.instrumentId)
                 || isApplied(request.accountId, request.requestId, ALL_INSTRUMENTS);
+    }
+
+    /** Returns whether {@code request} may be a first copy that its own relayed copy has overtaken, and so is no reuse of its id. */
+    boolean mayBeOvertaken(Request request) {
+        long nowTimestamp =
+                Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
+        return scopes.isRemoteAndAcceptedAfter(
+                scopes.findScope(request.accountId, request.instrumentId),
+                request.requestId,
+                nowTimestamp - MAX_COPY_DELAY_NANOS);
     }
 
     /** Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be wrong. */

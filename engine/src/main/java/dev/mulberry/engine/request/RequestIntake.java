@@ -192,8 +192,11 @@ public final class RequestIntake {
         boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request);
         if (massCancels.mayBeEvicted(request)) {
             refuseRequest(Reason.REQUEST_ID_REUSED);
-        } else if (needsNoEvent) {
-            listener.onDuplicate(request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
+        } else if (needsNoEvent || lifecycle.getDeferredCancels().containsMassCancel(request)) {
+            if (!massCancels.mayBeOvertaken(request)) {
+                listener.onDuplicate(
+                        request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
+            }
         } else if (log.canAppend()) {
             massCancels.acceptRequest(request, afterReconnection);
         } else if (hasWithdrawalRules() && request.requestId == MassCancels.UNSOLICITED) {

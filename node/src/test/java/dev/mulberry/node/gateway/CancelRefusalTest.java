@@ -7,11 +7,13 @@ import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.SelectShardsEncoder;
+import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits and shard selections do not apply to a cancel whose target is live. */
 class CancelRefusalTest extends VenueFixture {
@@ -58,6 +60,56 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(50);
 
         assertThat(leader.getEngine().getPostingCount()).isZero();
+    }
+
+    @Test
+    void cancelOfAnOrderAtAnotherSiteIsAcceptedWithinTheDiskAllowance() {
+        assertRemoteOrderIsCancelledAfter(/* ineffectiveCancelCount= */ 4095);
+    }
+
+    @Test
+    @ExpectedToFail("Only a target that this site can fill is exempt from the allowance")
+    void cancelOfAnOrderAtAnotherSiteExceedsTheDiskAllowance() {
+        assertRemoteOrderIsCancelledAfter(/* ineffectiveCancelCount= */ 4096);
+    }
+
+    @Test
+    @ExpectedToFail("The shard with the target runs it, and a shard without one refuses it")
+    void massCancelOfAllInstrumentsThatEndsAPostingIsNotRefused() {
+        for (int shardId = 0; shardId < FakeVenue.SHARD_COUNT; shardId++) {
+            venue.getLeader(FakeVenue.SITE_A, shardId).getNodeContext().setDiskNearlyFull(true);
+        }
+        dealer.sendTogether(() -> LongStream.range(10, 10 + 4096).forEach(dealer::cancelAll));
+        venue.runMillis(3000);
+        venue.connect("b1", "dealer-1").post(5000, 0, 30);
+        venue.runMillis(500);
+
+        dealer.cancelAll(6000);
+        venue.runMillis(500);
+
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(dealer.reasons).isEmpty();
+    }
+
+    private void assertRemoteOrderIsCancelledAfter(int ineffectiveCancelCount) {
+        FakeClient remoteTrader = venue.connect("b1", "trader-1");
+        remoteTrader.sendOrder(2, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
+        leader.getNodeContext().setDiskNearlyFull(true);
+        trader.sendTogether(() ->
+                LongStream.range(10, 10 + ineffectiveCancelCount).forEach(requestId -> trader.cancel(requestId, 2, 1)));
+        venue.runMillis(1000);
+
+        trader.cancel(6000, 2, 2);
+        venue.runMillis(500);
+
+        assertThat(trader.reasons).isEmpty();
+        assertThat(remoteTrader.getReportTypes()).contains(ReportType.RESTING);
+        assertThat(venue.getLeader(FakeVenue.SITE_B, 0)
+                        .getEngine()
+                        .getMemory()
+                        .waitingOrders()
+                        .getCount())
+                .isZero();
     }
 
     private void exhaustDiskAllowance() {

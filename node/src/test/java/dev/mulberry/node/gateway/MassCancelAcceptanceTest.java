@@ -113,6 +113,37 @@ class MassCancelAcceptanceTest extends VenueFixture {
         assertThat(sender.reasons).isEmpty();
     }
 
+    @Test
+    void firstCopyIsAcceptedAfterItsRelayedCopyWasImported() {
+        venue.connect("b1", "dealer-1").cancelAll(2);
+        venue.runMillis(1000);
+        sender.cancelAll(2);
+        venue.runMillis(100);
+
+        assertThat(sender.reasons).isEmpty();
+        assertThat(hasAcceptance(sender)).isTrue();
+    }
+
+    @Test
+    void idThatAnotherSiteAcceptedOver30SecondsAgoIsRefused() {
+        venue.connect("b1", "dealer-1").cancelAll(2);
+        venue.runMillis(31_000);
+        FakeClient client = venue.connect("a2", "dealer-1");
+        client.post(3, 0, 30);
+
+        assertReusedIdIsRefused(client);
+    }
+
+    @Test
+    void idOfADeferredMassCancelIsRefused() {
+        leader.stamping = false;
+        sender.cancelAll(2);
+        venue.runMillis(100);
+        assertThat(hasAcceptance(sender)).isTrue();
+
+        assertReusedIdIsRefused(sender);
+    }
+
     private void cancelAllAndPost() {
         sender.cancelAll(2);
         sender.post(3, 0, 30);
