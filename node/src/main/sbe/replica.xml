@@ -69,4 +69,9 @@
     <field name="firstStoredIndex" id="2" type="int64"/>
     <field name="runningHash" id="3" type="int64"/>
   </sbe:message>
+
+  <sbe:message name="ArchiveRequest" id="9" sinceVersion="2">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="fromIndex" id="2" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

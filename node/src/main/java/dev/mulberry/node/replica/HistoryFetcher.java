@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.storage.history.IndexAndHash;
@@ -17,8 +18,11 @@ import java.util.stream.Stream;
 final class HistoryFetcher {
     private record PeerLog(int peerId, int origin) {}
 
+    private static final int ARCHIVE_REQUESTS_PER_PEER = 4;
+
     private final Replica replica;
     private final Map<PeerLog, IndexAndHash> firstStoredPositions = new HashMap<>();
+    private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
     private long timeoutCount;
     private boolean awaitingAnswer;
     private long requestDeadlineNanos;
@@ -50,6 +54,20 @@ final class HistoryFetcher {
     void onProgress() {
         awaitingAnswer = false;
         requestDeadlineNanos = 0;
+    }
+
+    /** Asks a peer's archive for the start of a gap, or returns false once too many such requests have had no answer. */
+    boolean tryRequestFromArchive(int peerId, ArchiveRequest request) {
+        int requestCount = archiveRequestCountsByOrigin.merge(request.origin(), 1, Integer::sum);
+        if (requestCount > ARCHIVE_REQUESTS_PER_PEER * replica.getPeerIds().size()) {
+            return false;
+        }
+        replica.sendTransferMessage(peerId, request);
+        return true;
+    }
+
+    void resetArchiveRequestCount(int origin) {
+        archiveRequestCountsByOrigin.remove(origin);
     }
 
     void onMissing(int peerId, HistoryMissing missing) {

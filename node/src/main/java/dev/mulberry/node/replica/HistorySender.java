@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -36,6 +37,9 @@ final class HistorySender {
     private long nextIndex;
     private boolean reading;
 
+    /** Separate from {@link #reading}, so that a hung archive delays no other transfer. */
+    private boolean readingArchive;
+
     HistorySender(Replica replica, ReplicaHistory history, TransferThrottle throttle, int peerId, int pageBytes) {
         this.throttle = throttle;
         this.replica = replica;
@@ -53,6 +57,23 @@ final class HistorySender {
             nextIndex = request.fromIndex();
         }
         readNextPage();
+    }
+
+    void onArchiveRequest(ArchiveRequest request) {
+        if (!readingArchive) {
+            readingArchive = true;
+            throttle.addRead(() -> sendArchivedPage(request));
+        }
+    }
+
+    private void sendArchivedPage(ArchiveRequest request) {
+        OriginLog log = history.getFiles().getLog(request.origin());
+        log.readArchived(HistoryQuery.ofRange(request.fromIndex(), Long.MAX_VALUE, pageBytes), page -> {
+            readingArchive = false;
+            if (page.getEventCount() > 0) {
+                replica.sendTransferMessage(peerId, new HistoryData(request.origin(), viewEvents(page)));
+            }
+        });
     }
 
     private void readNextPage() {

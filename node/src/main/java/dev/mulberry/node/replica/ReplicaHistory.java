@@ -1,6 +1,7 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.engine.event.HistoryPacker;
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica's history files in step with its state machine.
@@ -35,6 +38,7 @@ import java.util.stream.IntStream;
  * damage leaves gaps in them. Events that are already there are skipped, and missing ones are fetched from the group's other members.
  */
 final class ReplicaHistory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHistory.class);
     private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final Replica replica;
@@ -153,18 +157,12 @@ final class ReplicaHistory {
         }
     }
 
-    void onExpired(HistoryExpired expired) {
+    void onExpired(int senderId, HistoryExpired expired) {
         if (isExpected(expired.origin(), expired.start().index())) {
             files.getLog(expired.origin()).skipTo(expired.start());
             onProgress();
         } else if (isOpen(expired.origin())) {
-            OriginLog log = files.getLog(expired.origin());
-            for (HistoryGap gap : log.getGaps()) {
-                if (gap.getFirstIndex() <= expired.start().index()) {
-                    log.skipTo(expired.start().index() < gap.last().index() ? expired.start() : gap.last());
-                    fetcher.onProgress();
-                }
-            }
+            resolveExpiredGaps(senderId, expired.origin(), expired.start());
         }
     }
 
@@ -225,9 +223,34 @@ final class ReplicaHistory {
         }
         if (block.getEventCount() > 0) {
             files.getLog(data.origin()).fillGap(gap, block);
+            fetcher.resetArchiveRequestCount(data.origin());
             replica.incrementCounter("history_pages_fetched");
             fetcher.onProgress();
         }
+    }
+
+    /** Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing that, it skips them. */
+    private void resolveExpiredGaps(int peerId, int origin, IndexAndHash peerStart) {
+        OriginLog log = files.getLog(origin);
+        for (HistoryGap gap : log.getGaps()) {
+            if (gap.getFirstIndex() > peerStart.index()) {
+                break;
+            }
+            IndexAndHash end = peerStart.index() < gap.last().index() ? peerStart : gap.last();
+            if (!log.isStartUnknown()) {
+                if (fetcher.tryRequestFromArchive(peerId, new ArchiveRequest(origin, gap.getFirstIndex()))) {
+                    return;
+                }
+                LOGGER.warn(
+                        "Events {} to {} of {} are damaged or missing, and no peer's archive supplied them. This node's archive will lack them, so keep another node's copy",
+                        gap.getFirstIndex(),
+                        end.index(),
+                        ShardHistory.formatDirectory(replica.getGroup(), origin));
+            }
+            log.skipTo(end);
+            fetcher.onProgress();
+        }
+        fetcher.resetArchiveRequestCount(origin);
     }
 
     /** Takes a log's first events for expired if no file says otherwise and no member stores them. */

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -49,8 +50,9 @@ final class StateTransfers {
         switch (message) {
             case SnapshotRequest request -> server.onSnapshotRequest(senderId, request);
             case HistoryRequest request -> server.onHistoryRequest(senderId, request);
+            case ArchiveRequest request -> server.onArchiveRequest(senderId, request);
             case HistoryData data -> history.onData(data);
-            case HistoryExpired expired -> history.onExpired(expired);
+            case HistoryExpired expired -> history.onExpired(senderId, expired);
             case HistoryMissing missing -> history.onMissing(senderId, missing);
             case SnapshotOffer _, SnapshotData _ -> {
                 if (fetcher != null) {

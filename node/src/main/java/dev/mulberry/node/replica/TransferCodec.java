@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -7,6 +8,8 @@ import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.node.replica.codec.ArchiveRequestDecoder;
+import dev.mulberry.node.replica.codec.ArchiveRequestEncoder;
 import dev.mulberry.node.replica.codec.HistoryDataDecoder;
 import dev.mulberry.node.replica.codec.HistoryDataEncoder;
 import dev.mulberry.node.replica.codec.HistoryExpiredDecoder;
@@ -62,6 +65,12 @@ final class TransferCodec {
                         .limit();
             case HistoryRequest(int origin, long fromIndex) ->
                 new HistoryRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) origin)
+                        .fromIndex(fromIndex)
+                        .limit();
+            case ArchiveRequest(int origin, long fromIndex) ->
+                new ArchiveRequestEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .origin((short) origin)
                         .fromIndex(fromIndex)
@@ -126,6 +135,10 @@ final class TransferCodec {
             case HistoryRequestDecoder.TEMPLATE_ID -> {
                 var decoder = new HistoryRequestDecoder().wrapAndApplyHeader(message, 0, header);
                 yield decoder.fromIndex() < 1 ? null : new HistoryRequest(decoder.origin(), decoder.fromIndex());
+            }
+            case ArchiveRequestDecoder.TEMPLATE_ID -> {
+                var decoder = new ArchiveRequestDecoder().wrapAndApplyHeader(message, 0, header);
+                yield decoder.fromIndex() < 1 ? null : new ArchiveRequest(decoder.origin(), decoder.fromIndex());
             }
             case HistoryDataDecoder.TEMPLATE_ID ->
                 decodeHistory(new HistoryDataDecoder().wrapAndApplyHeader(message, 0, header));

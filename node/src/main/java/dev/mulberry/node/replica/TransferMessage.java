@@ -20,6 +20,9 @@ sealed interface TransferMessage {
 
     record HistoryRequest(int origin, long fromIndex) implements TransferMessage {}
 
+    /** Asks for one page of expired events, to repair a gap. It has no answer if the archive lacks them. */
+    record ArchiveRequest(int origin, long fromIndex) implements TransferMessage {}
+
     /** At least one event, with consecutive indexes. */
     record HistoryData(int origin, List<HistoryEvent> events) implements TransferMessage {}
 

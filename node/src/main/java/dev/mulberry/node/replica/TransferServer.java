@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
@@ -53,11 +54,18 @@ final class TransferServer {
 
     void onHistoryRequest(int senderId, HistoryRequest request) {
         if (history.hasOrigin(request.origin())) {
-            historySendersByPeerId
-                    .computeIfAbsent(
-                            senderId,
-                            _ -> new HistorySender(replica, history, host.getTransferThrottle(), senderId, chunkBytes))
-                    .onRequest(request);
+            getHistorySender(senderId).onRequest(request);
         }
+    }
+
+    void onArchiveRequest(int senderId, ArchiveRequest request) {
+        if (history.hasOrigin(request.origin())) {
+            getHistorySender(senderId).onArchiveRequest(request);
+        }
+    }
+
+    private HistorySender getHistorySender(int peerId) {
+        return historySendersByPeerId.computeIfAbsent(
+                peerId, _ -> new HistorySender(replica, history, host.getTransferThrottle(), peerId, chunkBytes));
     }
 }

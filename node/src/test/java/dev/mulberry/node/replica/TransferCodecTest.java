@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
@@ -24,6 +25,7 @@ class TransferCodecTest {
             new SnapshotOffer(9),
             new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3})),
             new HistoryRequest(2, 11),
+            new ArchiveRequest(1, 12),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
             new HistoryExpired(0, new IndexAndHash(40, -2)));
 

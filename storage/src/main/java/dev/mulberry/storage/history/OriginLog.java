@@ -200,10 +200,14 @@ public final class OriginLog {
      * limits. {@code maxIndex} must not exceed the position of the latest durable snapshot.
      */
     public void archive(long maxIndex, long maxTimestamp) {
-        executor.submit(() -> storedLog.expireSegments(maxIndex, maxTimestamp), position -> {
-            if (position.index() > startPosition.index()) {
-                advanceStart(position);
+        executor.submit(() -> storedLog.expireSegments(maxIndex, maxTimestamp), expiry -> {
+            if (expiry.start().index() > startPosition.index()) {
+                advanceStart(expiry.start());
                 moveExpiredSegments();
+            }
+            addGaps(expiry.newGaps());
+            if (!expiry.isFinished() && !isClosed) {
+                archive(maxIndex, maxTimestamp);
             }
         });
     }

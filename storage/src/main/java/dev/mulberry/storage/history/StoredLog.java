@@ -13,10 +13,14 @@ final class StoredLog {
     /** The segment that holds the fetched part of a gap, and where it ends. */
     private record RepairSegment(Segment segment, IndexAndHash end, long fileBytes) {}
 
+    /** The log's new start, the gaps that verification found, and whether all segments that can expire now have done so. */
+    record Expiry(IndexAndHash start, List<HistoryGap> newGaps, boolean isFinished) {}
+
     private final SegmentDirectory directory;
     private final List<Segment> segments;
     private final HistorySettings settings;
     private final BlockScanner scanner;
+    private final SegmentVerifier verifier;
     private final GapList gaps = new GapList();
     private IndexAndHash lastPosition;
 
@@ -33,6 +37,7 @@ final class StoredLog {
         segments = directory.getSegments();
         this.settings = settings;
         scanner = new BlockScanner(settings.packer());
+        verifier = new SegmentVerifier(directory, settings.packer());
         LogRecovery.Result recovery = new LogRecovery(directory, settings).recoverLog(expected);
         lastPosition = recovery.end();
         isLastSegmentAppendable = recovery.isLastSegmentAppendable();
@@ -127,18 +132,33 @@ final class StoredLog {
         deleteMarkerIfRepaired();
     }
 
-    /** Expires the oldest segments whose events are all intact and within both limits, and returns the new start position. */
-    IndexAndHash expireSegments(long maxIndex, long maxTimestamp) throws IOException {
+    /**
+     * Expires the oldest segments whose events are all within both limits. Each is verified first, because nothing repairs the
+     * archive. It stops at a gap, or after {@link HistorySettings#verifiedBytes} so that other tasks can run.
+     */
+    Expiry expireSegments(long maxIndex, long maxTimestamp) throws IOException {
         IndexAndHash position = getStartPosition();
         long limitIndex =
                 Math.min(maxIndex, gaps.findIntactEnd(position, lastPosition).index());
-        for (Segment segment : segments) {
-            if (segment.previous().index() <= limitIndex && segment.followsTimestampsUpTo(maxTimestamp)) {
-                position = segment.previous();
+        List<HistoryGap> newGaps = List.of();
+        long remainingBytes = settings.verifiedBytes();
+        for (int index = 0; index + 1 < segments.size() && remainingBytes > 0; index++) {
+            Segment segment = segments.get(index);
+            Segment next = segments.get(index + 1);
+            long lastIndex = next.previous().index();
+            if (lastIndex > limitIndex || !next.followsTimestampsUpTo(maxTimestamp)) {
+                break;
             }
+            SegmentVerifier.Prefix prefix = directory.hasFile(segment) ? verifier.readPrefix(segment, lastIndex) : null;
+            if (prefix == null || prefix.getLastIndex() < lastIndex) {
+                newGaps = isolateDamage(index);
+                break;
+            }
+            remainingBytes -= prefix.fileBytes();
+            position = next.previous();
         }
         expireThrough(position);
-        return position;
+        return new Expiry(position, newGaps, remainingBytes > 0);
     }
 
     /** Advances {@code page} through part of one segment, and returns the gaps that this read has found. */
@@ -179,8 +199,7 @@ final class StoredLog {
         syncBlocks();
         repair = null;
         isLastSegmentAppendable &= segmentIndex < segments.size() - 1;
-        List<HistoryGap> newGaps = new SegmentVerifier(directory, settings.packer())
-                .isolateDamage(segments.get(segmentIndex), getEndPosition(segmentIndex));
+        List<HistoryGap> newGaps = verifier.isolateDamage(segments.get(segmentIndex), getEndPosition(segmentIndex));
         gaps.addAll(newGaps);
         return newGaps;
     }
