@@ -7,7 +7,6 @@ import dev.mulberry.storage.FileSystem.OpenMode;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -138,14 +137,12 @@ public final class HistoryArchive {
             if (!Arrays.equals(contents, readFile(target))) {
                 return false;
             }
-        } catch (IOException e) {
-            warnUnreadable(target, e);
-            return false;
-        }
-        try (StorageFile file = fileSystem.open(target, OpenMode.PACED)) {
-            file.sync();
+            try (StorageFile file = fileSystem.open(target, OpenMode.PACED)) {
+                file.sync();
+            }
             return true;
-        } catch (AccessDeniedException _) {
+        } catch (IOException e) {
+            LOGGER.warn("cannot compare or sync {}, so this node's copy gets another name: {}", target, e.toString());
             return false;
         }
     }
