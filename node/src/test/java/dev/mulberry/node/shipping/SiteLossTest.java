@@ -66,6 +66,18 @@ class SiteLossTest {
     }
 
     @Test
+    void shardActsOnARetireOrderOnlyAfterTheOtherSurvivorHasAnswered() {
+        sites.network.isolateSite(C);
+        sites.getShard(A).failOver();
+        sites.orderSiteState(B, RETIRED);
+        sites.advanceMillis(3_000);
+        assertThat(sites.getEngine(A).isRetired(B, 0)).isFalse();
+
+        sites.network.healLinks();
+        sites.waitUntil(() -> !sites.getShard(A).getStatus(B).cutoffIndexes().isEmpty());
+    }
+
+    @Test
     void restartedSiteFillsOnlyAfterBothOtherSitesHaveAnswered() {
         sites.restartSite(A, sites.getShard(A).copyCommandLog());
         assertThat(tryFill(A)).isFalse();
