@@ -15,6 +15,8 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +74,8 @@ final class QuoteTranslator {
     }
 
     void onMessage(InboundMessage message) {
-        // Dealers reuse QuoteIDs, so only PossResend makes one a repeat. No ClOrdID can contain the delimiter.
-        String repeatKey = message.getType() + Framing.SOH + message.getText(QuoteID.FIELD);
+        // Dealers reuse QuoteIDs, so only PossResend makes one a repeat.
+        String repeatKey = formatRepeatKey(message);
         if (orders.findRequest(repeatKey).isPresent()) {
             if (message.getHeader().isFlagSet(PossResend.FIELD)) {
                 return;
@@ -85,6 +87,17 @@ final class QuoteTranslator {
         } catch (RequestRefusal refusal) {
             QuoteAnswers.answerBatch(QuoteBatch.of(message, List.of()), refusal).ifPresent(output);
         }
+    }
+
+    /** A cancel repeats only one with the same QuoteID and symbols. No ClOrdID can contain the delimiter. */
+    private static String formatRepeatKey(InboundMessage message) {
+        String key = message.getType() + Framing.SOH + message.getText(QuoteID.FIELD);
+        if (!isCancel(message)) {
+            return key;
+        }
+        Set<String> symbols = new TreeSet<>();
+        message.collectSymbols(symbols);
+        return key + Framing.SOH + message.getText(QuoteCancelType.FIELD) + symbols;
     }
 
     private void translateMessage(InboundMessage message, String repeatKey) throws RequestRefusal {

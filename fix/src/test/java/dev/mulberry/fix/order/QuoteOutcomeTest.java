@@ -191,6 +191,23 @@ class QuoteOutcomeTest {
         session.expectNoRequest();
     }
 
+    /** The first copy of the second cancel never arrived, so its PossResend is no repeat. */
+    @ParameterizedTest
+    @ValueSource(strings = {"298=1|295=1|55=BOND", "298=4"})
+    void aResentQuoteCancelRunsIfItsQuoteIdWasUsedForAnotherScope(String fields) {
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=91282CJK8");
+        session.expectMessages("117=cancel|297=1");
+        Post bid = sendAcceptedQuote("55=BOND");
+
+        session.receiveQuote("Z", "97=Y|117=cancel|" + fields);
+
+        if (fields.equals("298=4")) {
+            session.takeRequest(MassCancel.class);
+        } else {
+            takeCancel(bid);
+        }
+    }
+
     /** The gateway would otherwise take the side for ended, and no later quote would replace it. */
     @Test
     void anUnsolicitedCancelThatIsLostWithItsSiteIsRepeated() {
