@@ -38,6 +38,8 @@ final class RedoLog implements AutoCloseable {
     private long firstLoggedNumber;
 
     private long lastLoggedNumber;
+    private long lastEndedNumber;
+    private boolean hasRepeatedEnd;
 
     /** Passes the writes of each complete transaction above {@code appliedNumber} to {@code handler}, in order. */
     RedoLog(Path directory, long appliedNumber, Consumer<Write> handler) throws IOException {
@@ -47,6 +49,10 @@ final class RedoLog implements AutoCloseable {
             long number = buffer.getLong(offset);
             firstLoggedNumber = firstLoggedNumber == 0 ? number : firstLoggedNumber;
             lastLoggedNumber = number;
+            if (length == Long.BYTES) {
+                hasRepeatedEnd |= number == lastEndedNumber;
+                lastEndedNumber = number;
+            }
             if (number <= appliedNumber) {
                 return;
             }
@@ -76,6 +82,11 @@ final class RedoLog implements AutoCloseable {
     /** Returns whether the log has released a transaction above {@code appliedNumber}, or may have. */
     boolean startsAfter(long appliedNumber) {
         return firstLoggedNumber > Math.max(appliedNumber, FIRST_NUMBER);
+    }
+
+    /** Returns false for a log of 0.5.0 or earlier, which need not overlap the database. Only a later {@link #sync} repeats an end record. */
+    boolean keepsOverlap() {
+        return hasRepeatedEnd;
     }
 
     /** Returns the position to {@link #release} once the database holds the transaction. */

@@ -154,9 +154,8 @@ final class StoreWriter implements AutoCloseable {
         if (damage.isPresent()) {
             throw new CorruptDataException(damage.get());
         }
-        long number = database.readProperty(NO_SESSION, APPLIED_NUMBER)
-                .map(Long::parseLong)
-                .orElse(0L);
+        Optional<String> storedNumber = database.readProperty(NO_SESSION, APPLIED_NUMBER);
+        long number = storedNumber.map(Long::parseLong).orElse(0L);
         RedoLog replayedLog;
         try {
             replayedLog = new RedoLog(directory, number, write -> write.applyTo(database));
@@ -164,11 +163,15 @@ final class StoreWriter implements AutoCloseable {
             commitProperty(DAMAGE, String.valueOf(e.getMessage()));
             throw e;
         }
-        if (replayedLog.startsAfter(number)) {
+        if (replayedLog.startsAfter(number) && (replayedLog.keepsOverlap() || storedNumber.isEmpty())) {
             replayedLog.close();
             throw new CorruptDataException(
                     "in " + directory + ", sessions.db ends at transaction " + number
                             + " and the redo log starts later, so sessions.db or sessions.db-wal is damaged, missing or an old copy");
+        }
+        if (replayedLog.startsAfter(number)) {
+            // The first sync makes the overlap mandatory, and this start may end right after it.
+            commitProperty(APPLIED_NUMBER, Long.toString(replayedLog.getLastReplayedNumber()));
         }
         return replayedLog;
     }

@@ -5,21 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.file.LocalFileSystem;
+import dev.mulberry.storage.wal.WalAppender;
+import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged directory either opens with every synced transaction, or is refused at every start. */
 @Timeout(120)
 class DamagedDirectoryTest {
     private static final String SESSION = "session";
+    private static final byte TEXT_PARAMETER_TYPE = 1;
 
     /** Enough for the redo log to release its first segments. */
     private static final int PADDING_TRANSACTION_COUNT = 100;
@@ -84,6 +90,63 @@ class DamagedDirectoryTest {
         }
 
         assertRefused("has lost synced records");
+    }
+
+    /** Release 0.5.0 numbers empty transactions without logging them, so the first one in its log is above 1. */
+    @Test
+    void opensADirectoryOfRelease050ThatWasKilledBeforeItsDatabaseHeldATransaction() throws IOException {
+        try (Database database = Database.openForWriting(directory.resolve("sessions.db"))) {
+            new Write("key", Statement.PUT_PROPERTY, List.of("", "applied_transaction", "0")).applyTo(database);
+            database.commit();
+        }
+        writeRedoLogOfRelease050();
+
+        assertOpensWhole();
+    }
+
+    @Test
+    void refusesADirectoryOfRelease050WithoutItsDatabase() throws IOException {
+        writeRedoLogOfRelease050();
+
+        assertRefused("sessions.db ends at transaction");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The pages of sessions.db have no checksums", withExceptions = AssertionError.class)
+    void neverReturnsARowThatWasDamagedInTheDatabaseFile() throws Exception {
+        writeOrder(PADDING_TRANSACTION_COUNT);
+        // Closing the last connection moves the rows from sessions.db-wal into sessions.db.
+        new Store(directory).close();
+        Path file = directory.resolve("sessions.db");
+
+        flipBit(file, Files.readString(file, ISO_8859_1).indexOf("placed"));
+
+        try {
+            assertOpensWhole();
+        } catch (CorruptDataException e) {
+            assertRefused("sessions.db");
+        }
+    }
+
+    /** Logs the order as transaction 5, with one end record. */
+    private void writeRedoLogOfRelease050() throws IOException {
+        ExpandableArrayBuffer record = new ExpandableArrayBuffer();
+        record.putLong(0, 5);
+        record.putByte(Long.BYTES, (byte) List.of(Statement.values()).indexOf(Statement.PUT_PROPERTY));
+        int length = Long.BYTES + 1;
+        for (String parameter : List.of(SESSION, "order", "placed")) {
+            record.putByte(length++, TEXT_PARAMETER_TYPE);
+            length += record.putStringUtf8(length, parameter);
+        }
+        try (WriteAheadLog log = WriteAheadLog.open(new LocalFileSystem(directory), 64L << 20, (_, _, _, _) -> {})) {
+            WalAppender appender = log.createAppender(() -> {});
+            appender.append(0, record, 0, length);
+            appender.append(0, record, 0, Long.BYTES);
+            appender.flush();
+            while (log.writeBatch()) {
+                log.syncBatch();
+            }
+        }
     }
 
     /** Returns the offset in {@code sessions.db-wal} at which the order's commit starts. */
