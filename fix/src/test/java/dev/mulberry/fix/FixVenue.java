@@ -9,6 +9,7 @@ import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -120,6 +121,17 @@ final class FixVenue implements AutoCloseable {
             Instrument instrument = findInstrument(session, symbolField);
             while (session.getBook(instrument, 1).get().offers().stream()
                     .noneMatch(level -> level.price() == Prices.parse(price))) {
+                Thread.onSpinWait();
+            }
+        }
+    }
+
+    /** Waits until site a holds the final report of {@code requestId}. */
+    void awaitFinalReport(String account, String symbolField, long requestId) throws Exception {
+        try (Session session = connectAccount(0, account)) {
+            Instrument instrument = findInstrument(session, symbolField);
+            while (session.getRequestStatus(instrument, requestId).get().stream()
+                    .noneMatch(Report::terminal)) {
                 Thread.onSpinWait();
             }
         }

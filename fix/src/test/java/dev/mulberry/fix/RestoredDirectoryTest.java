@@ -1,0 +1,63 @@
+package dev.mulberry.fix;
+
+import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.protocol.AccountRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A gateway that starts on an old copy of its directory must not report a fill as new for a second time. */
+@Timeout(180)
+class RestoredDirectoryTest {
+    private static final int ORIGINAL_GATEWAY = 3;
+    private static final int RESTORED_GATEWAY = 4;
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing outside the directory shows that it is an old copy",
+            withExceptions = AssertionError.class)
+    void aRestoredGatewayDoesNotRepeatAFillAsNew(@TempDir Path directory) throws Exception {
+        try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
+            String bond = venue.addInstrument();
+            String account = venue.addAccount(AccountRole.DEALER);
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("D", "11=offer|54=2|40=2|44=100|38=900|" + bond);
+                dealer.expectMessage("150=0");
+            }
+            copyDirectory(directory.resolve("fix-" + ORIGINAL_GATEWAY), directory.resolve("fix-" + RESTORED_GATEWAY));
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                venue.buyAtAnyPrice(0, bond, 1);
+                dealer.expectMessage("150=F");
+            }
+
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                assertThat(dealer.receiveMessage()).containsAnyOf("|35=5|", "|43=Y|", "|97=Y|");
+            }
+        }
+    }
+
+    private static FixClient logOnWithReset(FixVenue venue, FixGateway gateway, String account) throws Exception {
+        FixClient client = new FixClient(account, "")
+                .logOn(venue.openSocketToPort(gateway.getListenAddress().getPort()), PASSWORD_FIELD + "|141=Y");
+        client.expectMessage("35=A");
+        return client;
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}
