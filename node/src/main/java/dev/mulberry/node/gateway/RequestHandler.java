@@ -167,8 +167,9 @@ final class RequestHandler {
         }
         SessionMassCancels massCancels = session.getMassCancels();
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
+        long ageMillis = massCancel.ageMillis() == MassCancelDecoder.ageMillisNullValue() ? 0 : massCancel.ageMillis();
         PendingCommand.MassCancelProgress progress =
-                massCancels.startCopy(requestId, shardCount, massCancel.ageMillis(), session.getLastReceiveNanos());
+                massCancels.startCopy(requestId, shardCount, ageMillis, session.getLastReceiveNanos());
         massCancels.recordMassCancel(
                 requestId,
                 instrumentId,
@@ -179,12 +180,12 @@ final class RequestHandler {
                 requestId,
                 instrumentId,
                 massCancels.isAfterReconnection(session.getLastReceiveNanos()),
-                massCancel.ageMillis());
+                ageMillis);
         context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);
             command.massCancel = progress;
-            command.ageMillis = Math.max(0, massCancel.ageMillis());
+            command.ageMillis = Math.max(0, ageMillis);
             if (instrumentId == Protocol.ALL_INSTRUMENTS) {
                 channels.get(shardId).submitCommand(command);
             } else {

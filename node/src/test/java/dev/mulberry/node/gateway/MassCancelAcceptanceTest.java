@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.PostEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -142,6 +143,20 @@ class MassCancelAcceptanceTest extends VenueFixture {
         assertThat(hasAcceptance(sender)).isTrue();
 
         assertReusedIdIsRefused(sender);
+    }
+
+    @Test
+    void reusedIdIsRefusedInASchemaVersionWithoutAges() {
+        cancelAllAndPost();
+        sender.sendMessage(new MassCancelEncoder(), request -> {
+            request.requestId(2).instrumentId(-1);
+            new MessageHeaderEncoder()
+                    .wrap(request.buffer(), request.offset() - MessageHeaderEncoder.ENCODED_LENGTH)
+                    .version(2);
+        });
+        venue.runMillis(100);
+
+        assertThat(sender.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
     }
 
     private void cancelAllAndPost() {
