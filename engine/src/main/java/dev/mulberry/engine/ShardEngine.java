@@ -109,6 +109,11 @@ public final class ShardEngine {
         return state.controls().getRulesVersion();
     }
 
+    /** Returns the wall time of the entry that is being applied, or {@code HybridTimestamp.UNSTAMPED}. */
+    public long getEntryWallNanos() {
+        return state.clock().getWallNanos();
+    }
+
     /** Returns the shard time of the last entry. A new leader continues from it. */
     public long getShardTimeNanos() {
         return state.clock().getShardTimeNanos();

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
@@ -34,6 +35,9 @@ final class WithdrawalChecker {
     /** The engine understates a deferral by 0.1%, and a monotonic clock may run slow. */
     private static final double MIN_MEASURED_FRACTION = 0.998;
 
+    /** The entry that deferred a mass cancel. A client sends an age only after it has received an acceptance. */
+    private record Deferral(long shardNanos, long wallNanos, boolean mayHaveClientAge) {}
+
     private record MassCancel(int shard, int accountId, int instrumentId, long requestId) {
         boolean hasScope(int otherAccountId, int otherInstrumentId) {
             return accountId == otherAccountId
@@ -49,7 +53,7 @@ final class WithdrawalChecker {
         final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
         final Map<MassCancel, Long> ageMillisByMassCancel = new HashMap<>();
 
-        final Map<MassCancel, Long> deferralShardNanosByMassCancel = new HashMap<>();
+        final Map<MassCancel, Deferral> deferralsByMassCancel = new HashMap<>();
 
         long closeSequence;
     }
@@ -82,7 +86,14 @@ final class WithdrawalChecker {
         if (engine.getRulesVersion() >= DEFERRAL_AGE_RULES_VERSION) {
             MassCancel massCancel = new MassCancel(viewKey.shard(), key.accountId(), instrumentId, key.requestId());
             deferredMassCancels.add(massCancel);
-            getView(viewKey).deferralShardNanosByMassCancel.putIfAbsent(massCancel, engine.getShardTimeNanos());
+            getView(viewKey)
+                    .deferralsByMassCancel
+                    .putIfAbsent(
+                            massCancel,
+                            new Deferral(
+                                    engine.getShardTimeNanos(),
+                                    engine.getEntryWallNanos(),
+                                    acceptanceSequences.containsKey(key)));
         }
     }
 
@@ -131,8 +142,18 @@ final class WithdrawalChecker {
                 event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
         limitsByMassCancel.merge(massCancel, acceptanceTimestamp + MAX_LEAD_NANOS, Math::max);
 
-        long shardNanos = engine.getShardTimeNanos();
-        long deferralNanos = shardNanos - view.deferralShardNanosByMassCancel.getOrDefault(massCancel, shardNanos);
+        Deferral deferral = view.deferralsByMassCancel.get(massCancel);
+        long deferralNanos = deferral == null ? 0 : engine.getShardTimeNanos() - deferral.shardNanos();
+        if (deferral != null && !deferral.mayHaveClientAge()) {
+            long maxAgeNanos = deferral.wallNanos() == HybridTimestamp.UNSTAMPED
+                    ? deferralNanos
+                    : Math.max(event.getTimestamp(), engine.getEntryWallNanos()) - deferral.wallNanos();
+            require(
+                    event.getTimestamp() - acceptanceTimestamp <= maxAgeNanos,
+                    "the age of %s exceeds its deferral of %d ns",
+                    committed,
+                    maxAgeNanos);
+        }
         require(
                 acceptanceTimestamp
                         <= trueWallNanos
