@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retirement is one decision of both surviving sites, and a command that fails leaves nothing in force. */
 class RetirementDecisionScenarioTest extends Scenario {
@@ -98,16 +99,20 @@ class RetirementDecisionScenarioTest extends Scenario {
     }
 
     @Test
+    @ExpectedToFail("The consent binds site b until it learns whether site a has decided")
+    void siteThatIsLostDuringItsOwnCommandCanBeRetired() {
+        var _ = sendRetireCommand("a", "c");
+        waitForConsentOfSiteB();
+        dropMessages(Links.around("a"));
+        runForMillis(20_000);
+
+        assertThat(simulation.awaitResult(sendRetireCommand("c", "a"))).contains("retired incarnation 0 of site a");
+    }
+
+    @Test
     void consentBindsASiteUntilItLearnsThatTheCommandFailed() {
         CompletableFuture<String> command = sendRetireCommand("a", "c");
-        simulation.runUntil(
-                "site b has consented",
-                () -> simulation.getNodes("b").stream()
-                        .anyMatch(node -> node.getNode()
-                                .getContext()
-                                .getReferenceData()
-                                .getSettings()
-                                .containsKey("retirement.consent.b")));
+        waitForConsentOfSiteB();
         Fault cut = dropMessages(Links.around("a"));
 
         assertThatThrownBy(() -> simulation.awaitResult(command)).hasMessageContaining("Nothing changed");
@@ -154,6 +159,17 @@ class RetirementDecisionScenarioTest extends Scenario {
         return simulation
                 .getOperator(site)
                 .sendQuery(Queries.runOperatorCommand("site.retire", List.of(List.of(target))));
+    }
+
+    private void waitForConsentOfSiteB() {
+        simulation.runUntil(
+                "site b has consented",
+                () -> simulation.getNodes("b").stream()
+                        .anyMatch(node -> node.getNode()
+                                .getContext()
+                                .getReferenceData()
+                                .getSettings()
+                                .containsKey("retirement.consent.b")));
     }
 
     private void assertLogCloses(String site, String target) {
