@@ -262,7 +262,9 @@ final class SiteLinks implements GatewayLink.Owner {
             primary = spare;
         }
         spare = null;
-        primaryDueNanos = nowNanos + drawBackoffNanos();
+        // A resent message can cause the same protocol error after each logon, whose frames reset failureCount.
+        primaryDueNanos =
+                nowNanos + (refused && wasActive ? drawDelayNanos(MAX_BACKOFF_DOUBLINGS) : drawBackoffNanos());
         urgentSpareDueNanos = primaryDueNanos;
         spareDueNanos = drawSpreadTime(nowNanos);
 
@@ -384,7 +386,11 @@ final class SiteLinks implements GatewayLink.Owner {
         if (completedRounds == 0) {
             return 0;
         }
-        long backoffNanos = MIN_BACKOFF_NANOS << Math.min(completedRounds - 1, MAX_BACKOFF_DOUBLINGS);
+        return drawDelayNanos(Math.min(completedRounds - 1, MAX_BACKOFF_DOUBLINGS));
+    }
+
+    private long drawDelayNanos(int doublingCount) {
+        long backoffNanos = MIN_BACKOFF_NANOS << doublingCount;
         return random.nextLong(backoffNanos / 2, backoffNanos);
     }
 
