@@ -1,5 +1,6 @@
 package dev.mulberry.audit;
 
+import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
@@ -173,10 +174,14 @@ public final class AuditCommand implements Callable<Integer> {
                 if (schedule != null) {
                     faults.applySchedule(schedule);
                 } else if (previousRelease != null) {
-                    run.getRecorder()
-                            .getIncidents()
+                    Incidents incidents = run.getRecorder().getIncidents();
+                    incidents
                             .upgrades()
-                            .add(faults.restartSites(run.getRecorder().getOperatorSession(0), seed, faultDuration));
+                            .add(faults.restartSites(
+                                    run.getRecorder().getOperatorSession(0),
+                                    seed,
+                                    faultDuration,
+                                    incidents.siteUpgrades()));
                 } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
                     faults.runMaintenance(maintenance, seed, faultDuration);

@@ -1,6 +1,7 @@
 package dev.mulberry.audit;
 
 import dev.mulberry.audit.record.Incidents.Isolation;
+import dev.mulberry.audit.record.Incidents.SiteUpgrade;
 import dev.mulberry.audit.record.Incidents.Upgrade;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.client.Session;
@@ -77,9 +78,9 @@ final class FaultInjector {
 
     /**
      * Restarts one whole site after another, as an upgrade does, with link faults before, during and after that. The upgrade ends
-     * when every node reports the newest rules version.
+     * when every node reports the newest rules version. Adds each restart to {@code siteUpgrades}.
      */
-    Upgrade restartSites(Session operator, long seed, Duration duration)
+    Upgrade restartSites(Session operator, long seed, Duration duration, List<SiteUpgrade> siteUpgrades)
             throws InterruptedException, ExecutionException {
         Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
         RandomGenerator random = new SplittableRandom(seed);
@@ -89,6 +90,7 @@ final class FaultInjector {
                 for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
                     Thread.sleep(interval);
                     listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
+                    siteUpgrades.add(new SiteUpgrade(site, Observation.readWallNanos()));
                     startNodes(listNodes(site));
                 }
                 waitForNewestRules(operator);

@@ -41,6 +41,7 @@ public final class Findings {
     public void checkShard(ShardRecord shard) {
         Map<Long, RequestTrace> tracesById = RequestTrace.collectTraces(shard);
         new HistoryCheck(shard, this).checkHistory(tracesById);
+        new UpgradeCheck(shard, this).checkImports();
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);

@@ -46,6 +46,8 @@ public enum Rule {
 
     /** The final history is identical at every site. */
     SITES_CONVERGE(3),
+    /** Sites of the previous and of this release import each other's events. */
+    SITES_IMPORT_DURING_UPGRADE(3),
     /** What a site served as stable history during the faults is a prefix of the final history. */
     STABLE_HISTORY_IS_APPEND_ONLY(3),
     /** The history is sorted by timestamp and site, and no origin log has a gap. */

@@ -9,6 +9,7 @@ public record Incidents(
         List<Isolation> isolations,
         List<Halt> halts,
         List<Limit> limits,
+        List<SiteUpgrade> siteUpgrades,
         List<Upgrade> upgrades) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
@@ -22,6 +23,9 @@ public record Incidents(
     /** The limits that an account had throughout the run. Such an account trades in one shard. */
     public record Limit(int accountId, long maxQuantity, long maxRequestsPerSecond) {}
 
+    /** At {@code stopWallNanos}, the last node of the previous release stopped at {@code site}. */
+    public record SiteUpgrade(int site, long stopWallNanos) {}
+
     /** Until {@code endWallNanos}, the sites could match by the rules of the previous release. */
     public record Upgrade(long endWallNanos) {}
 
@@ -32,6 +36,7 @@ public record Incidents(
 
     public Incidents() {
         this(
+                new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),

@@ -3,6 +3,7 @@ package dev.mulberry.audit.check;
 import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
+import dev.mulberry.audit.record.Incidents.SiteUpgrade;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
@@ -139,6 +140,19 @@ abstract class CheckFixture {
         builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
         builder.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
         builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
+    }
+
+    /** Upgrades site a and then site c. Between the two, both log an event, and only {@code importingSites} import. */
+    final void upgradeSites(List<Integer> importingSites) {
+        builder.incidents.siteUpgrades().add(new SiteUpgrade(SITE_A, builder.nowNanos));
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(2);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addSiteEvent(SITE_A, "PARK", List.of());
+        builder.addSiteEvent(SITE_C, "PARK", List.of());
+        builder.nowNanos += TimeUnit.SECONDS.toNanos(31);
+        importingSites.forEach(site -> builder.addSiteEvent(site, "IMPORTED", List.of()));
+        builder.incidents.siteUpgrades().add(new SiteUpgrade(SITE_C, ++builder.nowNanos));
+        builder.exchangeAcknowledgementsForOneSecond();
     }
 
     final Order restOrderAtRetiredSite() {

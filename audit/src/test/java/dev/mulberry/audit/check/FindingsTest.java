@@ -103,6 +103,7 @@ class FindingsTest extends CheckFixture {
             case FILL_IS_CONFIRMED -> () -> traderLog.removeIf(Confirmed.class::isInstance);
             case CUT_OFF_IS_REPORTED -> () -> builder.rejectRequest(builder.sendOrder(SITE_B, 5), Reason.HISTORY_LOST);
             case LOST_ORDER_ENDS -> this::restOrderAtRetiredSite;
+            case SITES_IMPORT_DURING_UPGRADE -> () -> upgradeSites(List.of());
             case SITES_CONVERGE ->
                 () -> builder.historyReads.add(
                         new HistoryRead(SITE_B, true, builder.listEventHashes().subList(0, 1)));
