@@ -80,7 +80,22 @@ final class RequestStatusRead {
         if (duplicate || ORDER_ANSWER_TYPES.contains(first.decodeInto(event).getType())) {
             after.advanceTo(new Cursor().set(first.origin(), first.position() - 1));
         }
-        searchHistory(after, duplicate ? first.timestamp() : queryMinTimestamp);
+        if (duplicate && first.decodeInto(event).getType() == EventType.AMEND_REQUESTED) {
+            searchUnlessArchived(after, first.timestamp());
+        } else {
+            searchHistory(after, duplicate ? first.timestamp() : queryMinTimestamp);
+        }
+    }
+
+    /** The final report of a forwarded amend is in another origin log, which retention may have cut at a later timestamp. */
+    private void searchUnlessArchived(Cursor after, long minTimestamp) {
+        new CutSearch(history, _ -> {}, this::sendFailure).findArchivedTimestamp(archivedTimestamp -> {
+            if (archivedTimestamp > minTimestamp) {
+                sendFailure(Reason.HISTORY_EXPIRED);
+            } else {
+                searchHistory(after, minTimestamp);
+            }
+        });
     }
 
     private boolean trySendAdjacentAnswer(int site, HistoryPage page) {

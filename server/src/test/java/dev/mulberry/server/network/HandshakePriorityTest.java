@@ -45,7 +45,8 @@ class HandshakePriorityTest {
     private static int readNiceValue() {
         try {
             String stat = Files.readString(THREAD_STAT_FILE);
-            return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_INDEX_AFTER_THREAD_NAME]);
+            return Integer.parseInt(
+                    stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_INDEX_AFTER_THREAD_NAME]);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
@@ -69,12 +70,33 @@ class RequestStatusScenarioTest extends Scenario {
         // Requests at another site evict nothing from this site's request table.
         SimulatedClient trader = connectTrader("b");
         long cancelIndex = cancel.getReports().getLast().eventId().position();
-        for (int round = 0; round < 5_000 && countArchivedEvents() < cancelIndex; round++) {
+        for (int round = 0; round < 5_000 && countArchivedEvents(0) < cancelIndex; round++) {
             fillOrders(trader, 1);
             runForMillis(20);
         }
 
         assertThat(simulation.awaitOutcome(dealer.repeat(cancel)).getReason()).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void theResendOfAnAmendWhoseRemoteAnswerIsArchivedEndsAsUnknown() {
+        startClusterWithRetention();
+        SimulatedClient dealerAtC = connectDealer("c");
+        SimulatedClient dealer = simulation.connectAccount(simulation.getAccount("dealer-1"), "a");
+        dealer.setLastRequestId(1000);
+        runForMillis(500);
+        Post post = postOffer(dealerAtC, 30_000).getRequest();
+        TrackedRequest<Amend> amend = simulation.awaitOutcome(dealer.send(id -> Amend.ofQuantity(id, post, 33_000)));
+        SimulatedClient trader = connectTrader("c");
+        long answerIndex = amend.getReports().getLast().eventId().position();
+        for (int round = 0; round < 5_000 && countArchivedEvents(2) < answerIndex; round++) {
+            fillOrders(trader, 1);
+            runForMillis(200);
+        }
+        assertThat(countArchivedEvents(0))
+                .isLessThan(amend.getReports().getFirst().eventId().position());
+
+        assertThat(simulation.awaitOutcome(dealer.repeat(amend)).getReason()).isEqualTo(Reason.OUTCOME_UNKNOWN);
     }
 
     private SimulatedClient archiveFirstOrders() {
@@ -85,15 +107,15 @@ class RequestStatusScenarioTest extends Scenario {
             fillOrders(trader, 1);
             runForMillis(20);
         }
-        assertThat(countArchivedEvents()).isGreaterThan(10);
+        assertThat(countArchivedEvents(0)).isGreaterThan(10);
         return trader;
     }
 
-    private long countArchivedEvents() {
+    private long countArchivedEvents(int origin) {
         return awaitLeader("a")
                 .getShard(0)
                 .getHistory()
-                .getLog(0)
+                .getLog(origin)
                 .getStartPosition()
                 .index();
     }
