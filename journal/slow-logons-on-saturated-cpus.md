@@ -4,7 +4,7 @@
 
 **How it showed.** Six violations of `CANCEL_IS_LOCAL` in two runs, with delays of 5.0 to 6.9 s. The five that the audit printed
 belonged to sessions that had just moved to the site, or that a node had logged out during an election. Other logons at running
-sites timed out after 8 s, and peer handshakes after 10 s.
+sites timed out after 8 s, and peer handshakes after 10 s. A third run had delays of up to 7.0 s, again after moves.
 
 **Likely cause.** Handshake threads run at nice 10, and so get about a tenth of a busy thread's CPU time. No run has confirmed this.
 
