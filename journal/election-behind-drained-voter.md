@@ -8,8 +8,11 @@
 **Cause.** Followers stand 8 ms apart. A drained voter stands last, but kept its rank, so the only willing voter waited in half of the
 groups.
 
-**Fix.** Voters that the reference data marks as drained or removed take no rank. One seed in eight stalled for over 100 ms although its
-elections had ended after 12 ms. That was not traced; `ElectionGate` has a timeout of that length.
+**Fix.** Voters that the reference data marks as drained or removed take no rank.
+
+That was one of two causes, and the test failed again after further changes. The late order was for a shard that had kept its leader:
+`ElectionGate` held the moved session's reports until the slowest election of another shard had ended. The gate protects elections from a
+thousand replays, so a loop with at most 32 sessions now bypasses it. One of eight other seeds still stalls for 60 ms, which was not traced.
 
 **Test.** `LargestClusterTest`, unchanged.
 

@@ -11,6 +11,9 @@ final class ElectionGate {
     /** The longest wait for each of the two phases. */
     static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The replays of so few sessions slow no election, so they do not wait for the slowest one. */
+    static final int MAX_UNGATED_SESSION_COUNT = 32;
+
     private long electingShardMask;
     private long resumingShardMask;
     private long failureNanos;

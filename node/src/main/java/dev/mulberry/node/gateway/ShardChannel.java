@@ -192,7 +192,8 @@ final class ShardChannel {
                     nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
         }
         if (isEstablished()) {
-            if (context.getElectionGate().mayReplay(shardId, nowNanos)) {
+            if (context.getSubscribedSessions().size() <= ElectionGate.MAX_UNGATED_SESSION_COUNT
+                    || context.getElectionGate().mayReplay(shardId, nowNanos)) {
                 reports.getReplays().writeRequests(batch);
             }
             commands.writeCommands(batch);
