@@ -26,7 +26,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +37,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every replica derives the same events, so it does not matter whether an event comes from the local state machine or
  * from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, and
- * damage leaves gaps in them. Events that are already there are skipped, and missing ones are fetched from the group's other members.
+ * damage leaves gaps in them. Events that are already there are skipped, and missing ones that the
+ * command log does not replay are fetched from the group's other members.
  */
 final class ReplicaHistory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHistory.class);
     private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final int MAX_REPLAYED_EVENTS_PER_BLOCK = 1024;
 
     private final Replica replica;
     private final FileSystem fileSystem;
@@ -50,6 +55,9 @@ final class ReplicaHistory {
 
     /** The last index of each origin log that the files must reach. */
     private final long[] requiredIndexes;
+
+    /** By origin, the applied events that belong in a gap and are not stored yet. */
+    private final List<EventBatch> replayedGapEvents;
 
     private ShardHistory files;
     private int pendingOpenCount;
@@ -70,6 +78,8 @@ final class ReplicaHistory {
         this.archive = host.getArchive();
         this.fetcher = new HistoryFetcher(replica);
         this.requiredIndexes = new long[positions.size()];
+        this.replayedGapEvents =
+                Stream.generate(EventBatch::new).limit(positions.size()).toList();
         this.files = openFiles(positions);
     }
 
@@ -119,6 +129,12 @@ final class ReplicaHistory {
         OriginLog log = files.getLog(origin);
         if (event.getIndex() == log.getLastIndex() + 1) {
             log.append(event);
+        } else if (log.isInGap(event.getIndex())) {
+            EventBatch batch = replayedGapEvents.get(origin);
+            batch.add(event);
+            if (!log.isInGap(event.getIndex() + 1) || batch.getEventCount() == MAX_REPLAYED_EVENTS_PER_BLOCK) {
+                storeReplayedEvents(origin);
+            }
         } else if (event.getIndex() == log.getLastIndex()) {
             verifyHash(origin, event, log.getRunningHash());
         }
@@ -127,6 +143,7 @@ final class ReplicaHistory {
     /** Runs {@code callback} once the events that the files hold now are durable. */
     void sync(Runnable callback) {
         if (pendingOpenCount == 0) {
+            IntStream.range(0, requiredIndexes.length).forEach(this::storeReplayedEvents);
             files.sync(() -> {});
         }
         executor.execute(() -> {}, callback);
@@ -141,8 +158,11 @@ final class ReplicaHistory {
     }
 
     void onData(HistoryData data) {
-        if (isOpen(data.origin())) {
-            files.getLog(data.origin()).getGaps().forEach(gap -> fillGap(gap, data));
+        if (isOpen(data.origin())
+                && fillGaps(data.origin(), data.events()::get, data.events().size())) {
+            fetcher.resetArchiveRequestCount(data.origin());
+            replica.incrementCounter("history_pages_fetched");
+            fetcher.onProgress();
         }
         if (isExpected(data.origin(), data.events().getLast().getIndex())) {
             OriginLog log = files.getLog(data.origin());
@@ -207,26 +227,43 @@ final class ReplicaHistory {
         fetcher.onProgress();
     }
 
-    private void fillGap(HistoryGap gap, HistoryData data) {
+    private void storeReplayedEvents(int origin) {
+        EventBatch batch = replayedGapEvents.get(origin);
+        fillGaps(origin, row -> batch.getEvent(row, new HistoryEvent()), batch.getEventCount());
+        batch.clear();
+    }
+
+    /** Stores the events with which a gap starts, and returns whether there were any. */
+    private boolean fillGaps(int origin, IntFunction<HistoryEvent> eventsByRow, int eventCount) {
+        OriginLog log = files.getLog(origin);
+        boolean hasStoredEvents = false;
+        for (HistoryGap gap : log.getGaps()) {
+            EventBatch block = copyGapPrefix(origin, gap, eventsByRow, eventCount);
+            if (block.getEventCount() > 0) {
+                log.fillGap(gap, block);
+                hasStoredEvents = true;
+            }
+        }
+        return hasStoredEvents;
+    }
+
+    private EventBatch copyGapPrefix(
+            int origin, HistoryGap gap, IntFunction<HistoryEvent> eventsByRow, int eventCount) {
         EventBatch block = new EventBatch();
         long runningHash = gap.previous().runningHash();
-        for (HistoryEvent event : data.events()) {
+        for (int row = 0; row < eventCount; row++) {
+            HistoryEvent event = eventsByRow.apply(row);
             if (event.getIndex() == gap.getFirstIndex() + block.getEventCount()
                     && event.getIndex() <= gap.last().index()) {
-                verifySuccessor(data.origin(), runningHash, event);
+                verifySuccessor(origin, runningHash, event);
                 if (event.getIndex() == gap.last().index()) {
-                    verifyHash(data.origin(), event, gap.last().runningHash());
+                    verifyHash(origin, event, gap.last().runningHash());
                 }
                 runningHash = event.getRunningHash();
                 block.add(event);
             }
         }
-        if (block.getEventCount() > 0) {
-            files.getLog(data.origin()).fillGap(gap, block);
-            fetcher.resetArchiveRequestCount(data.origin());
-            replica.incrementCounter("history_pages_fetched");
-            fetcher.onProgress();
-        }
+        return block;
     }
 
     /** Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing that, it skips them. */

@@ -80,6 +80,10 @@ public final class OriginLog {
         return gaps.toList();
     }
 
+    public boolean isInGap(long index) {
+        return !gaps.isEmpty() && gaps.containsIndex(index);
+    }
+
     /**
      * Returns whether the log lacks its first events and no file says whether they have expired, as in the data of releases up
      * to 0.5.0. They count as a gap until {@link #fillGap} or {@link #skipTo} decides.
