@@ -1,6 +1,5 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.server.os.Posix;
 import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -21,7 +20,8 @@ import java.util.function.Function;
 
 /**
  * The threads that accept, connect and run TLS handshakes. A handshake costs as much as hundreds of orders, and
- * thousands of clients reconnect together when a node fails, so none of it may run on a loop.
+ * thousands of clients reconnect together when a node fails, so none of it may run on a loop. They keep the
+ * priority of the process, because a cancel may be waiting for the logon.
  */
 public final class HandshakeGroup implements AutoCloseable {
     /** A new attempt replaces one whose SYN retransmissions have backed off, so a healed link is found quickly. */
@@ -31,8 +31,7 @@ public final class HandshakeGroup implements AutoCloseable {
 
     public HandshakeGroup(int threadCount) {
         ThreadFactory namedThreads = new DefaultThreadFactory("handshake", true);
-        ThreadFactory backgroundThreads = body -> namedThreads.newThread(Posix.withBackgroundPriority(body));
-        threads = new MultiThreadIoEventLoopGroup(threadCount, backgroundThreads, Sockets.createIoHandlerFactory());
+        threads = new MultiThreadIoEventLoopGroup(threadCount, namedThreads, Sockets.createIoHandlerFactory());
     }
 
     /** Returns the bound address. */

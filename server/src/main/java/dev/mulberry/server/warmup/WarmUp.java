@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * discard the loops' code just before it is needed.
  */
 public final class WarmUp {
+    static final String THREAD_NAME = "warm-up-rounds";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -63,12 +65,28 @@ public final class WarmUp {
     private WarmUp() {}
 
     /**
-     * Blocks for about {@link NodeResources#maxWarmUpTime} at most. A failure is only logged, because a cold node is slow but correct.
+     * Blocks for {@link NodeResources#maxWarmUpTime} at most, after which the throwaway cluster stops in the background. A failure is
+     * only logged, because a cold node is slow but correct.
      *
      * @param scratchDirectory receives the throwaway credentials, and is deleted
      * @param timeSource the node's own, because compiled code is specific to the classes that it has seen
      */
     public static void runWarmUp(NodeResources resources, int siteCount, Path scratchDirectory, TimeSource timeSource) {
+        Thread thread = Thread.ofPlatform()
+                .name(THREAD_NAME)
+                .daemon()
+                .start(() -> runStages(resources, siteCount, scratchDirectory, timeSource));
+        try {
+            if (!thread.join(resources.maxWarmUpTime())) {
+                LOGGER.info("the warm-up has reached max_warm_up_seconds, so the first orders may be slow");
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void runStages(
+            NodeResources resources, int siteCount, Path scratchDirectory, TimeSource timeSource) {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + resources.maxWarmUpTime().toNanos();
         try {
@@ -121,7 +139,10 @@ public final class WarmUp {
             Future<Long> firstRound = executor.submit(() -> runRound(
                     configuration, timeSource, Round.RARE_PATHS, CompletableFuture.completedFuture(0L), deadlineNanos));
             if (!mayOverlap) {
-                var _ = firstRound.get();
+                long reportCount = firstRound.get();
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    return reportCount;
+                }
             }
             new EngineWarmUp(configuration.topology().getSiteCount()).runFor(ENGINE_WARM_UP_SECONDS);
             return runRound(configuration, timeSource, Round.STEADY, firstRound, deadlineNanos);

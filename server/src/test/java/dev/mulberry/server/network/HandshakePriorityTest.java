@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakePriorityTest {
     private static final Path THREAD_STAT_FILE = Path.of("/proc/thread-self/stat");
@@ -22,9 +21,6 @@ class HandshakePriorityTest {
     private static final int MAX_NICE_VALUE = 19;
 
     @Test
-    @ExpectedToFail(
-            value = "On saturated CPUs, a cancel waits for a handshake that runs at background priority",
-            withExceptions = AssertionError.class)
     void handshakeRunsAtThePriorityOfTheProcess() throws Exception {
         assumeTrue(Files.exists(THREAD_STAT_FILE) && readNiceValue() < MAX_NICE_VALUE);
         CompletableFuture<Integer> handshakeNiceValue = new CompletableFuture<>();

@@ -1,11 +1,19 @@
 package dev.mulberry.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import dev.mulberry.clock.TimeSource;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeResources;
 import dev.mulberry.server.os.SystemTimeSource;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,5 +34,38 @@ class WarmUpTest {
         assertThat(Thread.getAllStackTraces().keySet())
                 .extracting(Thread::getName)
                 .doesNotContain("log-writer", "c3/shard-0");
+    }
+
+    @Test
+    void stalledWarmUpEndsAtItsLimit(@TempDir(cleanup = CleanupMode.NEVER) Path directory) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve(ClusterConfiguration.FILE_NAME),
+                "cluster.replica_count = 1\nnodes.a1 = { host = '127.0.0.1', max_warm_up_seconds = 1 }");
+        NodeResources resources =
+                ClusterConfiguration.read(file).nodes().getFirst().resources();
+        CompletableFuture<Long> stall = new CompletableFuture<>();
+        TimeSource stalledTimeSource = new TimeSource() {
+            @Override
+            public long getWallNanos() {
+                return stall.join();
+            }
+
+            @Override
+            public long getMonotonicNanos() {
+                return stall.join();
+            }
+        };
+        try {
+            assertTimeoutPreemptively(
+                    Duration.ofSeconds(15), () -> WarmUp.runWarmUp(resources, 1, directory, stalledTimeSource));
+        } finally {
+            // The warm-up then fails, and deletes the directory.
+            stall.cancel(false);
+            for (Thread thread : Thread.getAllStackTraces().keySet()) {
+                if (thread.getName().equals(WarmUp.THREAD_NAME)) {
+                    thread.join();
+                }
+            }
+        }
     }
 }

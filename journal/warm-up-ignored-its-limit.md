@@ -1,0 +1,16 @@
+# A node stayed unready far beyond `max_warm_up_seconds`
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** Twice, on saturated CPUs, new nodes were not ready after 120 or 180 s. 22 warm-ups in eight processes on three CPUs took 28 to
+57 s with a limit of 3 s.
+
+**Cause.** Only the trading loop checked the limit. Starting and stopping two throwaway clusters, their logons and the engine's warm-up did
+not, and all run at background priority.
+
+**Fix.** The node waits for the warm-up's thread no longer than the limit. A round that has not begun by then is skipped, and the rest ends
+in the background. Interrupting it was rejected, because an interrupt during its shutdown would leave its threads running.
+
+**Test.** `WarmUpTest.stalledWarmUpEndsAtItsLimit`.
+
+**Cost.** A node that reaches the limit takes its first orders beside the end of the warm-up.
