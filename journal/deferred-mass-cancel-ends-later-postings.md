@@ -17,16 +17,23 @@ high, because the mass cancel would then miss a posting that preceded it:
 Shard time alone was the first idea. It fails twice: an idle shard logs no entries, so a failover lost the whole deferral; and after clocks were set
 back, timestamps stand still, so an age of 10 s reached back before postings that the site already held.
 
-**Still open.** With an invalid clock at the acceptance, the time without a leader is not counted, such as a restart of the whole site. The mass cancel
-then covers that much more. Reference time could measure it, but it jumps when all clocks are stepped, and the error would then leave postings trading.
+**Time without a leader** is not in shard time. Reference time alone was rejected: it lags when all clocks are stepped forward, and the error would leave postings trading.
+An unstamped entry now carries the later of reference time and the wall clock, which bounds the acceptance whichever of them is wrong. The age is at least the time since that bound.
+
+**Still open.** The time without a leader goes uncounted up to the amount by which the clock was fast, and entirely if the site had no reference time. Take two runs in which a cut-off site
+restarts twice and accepts the mass cancel in between. One is down for a minute before the acceptance, with a clock that has lost that minute and regains it later. The other is down
+for a minute after it. Every reading is the same, and a posting from that minute must end in the first run. So it does in the second.
 
 **A slow commit is not a deferral.** A mass cancel that is stamped at 0 s and committed at 5 s spares a posting that another site stamps at 2 s. That posting was accepted after
 the mass cancel had been sent, so sparing it is right unless the same session had sent it earlier. Such a request is
-[withdrawn by name](held-post-survives-mass-cancel.md), whatever its timestamp. The argument needs clocks that agree over time, so one case is open: a posting
-that a cut-off site stamped before all clocks were set back is spared by a mass cancel from after the correction.
+[withdrawn by name](held-post-survives-mass-cancel.md), whatever its timestamp. The argument needs clocks that agree over time, which they do not
+after they are [set back](mass-cancel-after-clock-setback.md).
 
 **Tests.** `DelayedCancelTest`, `CancelScenarioTest.massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings` and
 `MassCancelAcceptanceTest.repeatThatWaitsForALeaderSparesPostingsThatFollowItsFirstCopy`. The simulator and the audit now check the age of a deferred mass cancel, that
 nothing stamped over 1 s later is ended, and that a remote posting is covered unless its site had applied a copy.
 
-**Cost.** Three columns in the snapshot, and four empty entries a second in a shard that holds a deferred cancel.
+The audit allowed 3 s for the time without a leader, and now only the clock bound. For an unstamped acceptance the simulator bounds the age by the true time since the request
+was sent, no longer by shard time. Seeds 910,014, 910,928 and 911,068 showed an error in that checker: a new leader's slower clock made the deferral negative, and an age of 0 "exceeded" it.
+
+**Cost.** Four columns in the snapshot, and four empty entries a second in a shard that holds a deferred cancel.

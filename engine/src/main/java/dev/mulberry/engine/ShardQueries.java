@@ -147,6 +147,8 @@ final class ShardQueries {
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
             return PostingState.AMEND_PENDING;
         }
-        return postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED) ? PostingState.SUSPENDED : PostingState.ACTIVE;
+        return postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED | Postings.FLAG_HELD)
+                ? PostingState.SUSPENDED
+                : PostingState.ACTIVE;
     }
 }

@@ -50,13 +50,19 @@ class DelayedCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("No valid clock measures the downtime")
     void downtimeCountsIfTheClockWasInvalidAtTheAcceptance() {
+        c.hasReferenceTime = true;
+
         assertThat(postDuringDowntime(/* hasValidClock= */ false)).containsExactly(2L);
     }
 
     @Test
-    @ExpectedToFail("The cut-off site cannot tell this repeat from a new mass cancel")
+    @ExpectedToFail("Nothing tells whether the downtime preceded or followed the acceptance")
+    void downtimeCountsIfTheSiteHadNoReferenceTimeAtTheAcceptance() {
+        assertThat(postDuringDowntime(/* hasValidClock= */ false)).containsExactly(2L);
+    }
+
+    @Test
     void repeatWithoutAgeAtACutOffSiteSparesLaterPostings() {
         venue.setIsolated(c.site, true);
         a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
@@ -68,7 +74,50 @@ class DelayedCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("Only timestamps order the events of two sites that are cut off from each other")
+    void massCancelEndsAnUnseenOrderAfterTimeHasCaughtUpWithItsTimestamp() {
+        venue.setIsolated(c.site, true);
+        c.clockOffsetNanos = TimeUnit.SECONDS.toNanos(5);
+        c.buy(1, TimeInForce.DAY, 5);
+        c.clockOffsetNanos = 0;
+        a.commit(a.commands.writeMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS));
+        venue.advance(8000);
+        c.buy(2, TimeInForce.DAY, 5);
+        c.restartFromSnapshot();
+
+        healSite(c);
+
+        assertThat(c.findEvents(EventType.ORDER_CANCELLED))
+                .singleElement()
+                .matches(event -> event.getTargetRequestId() == 1);
+    }
+
+    @Test
+    void massCancelFromLongBeforeClocksWereSetBackSparesLaterPostings() {
+        venue.setIsolated(c.site, true);
+        venue.getSites().forEach(site -> site.clockOffsetNanos = TimeUnit.SECONDS.toNanos(3));
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        venue.advance(8000);
+        c.offer(1, 90);
+        venue.getSites().forEach(site -> site.clockOffsetNanos = 0);
+
+        assertThat(healAndListPostingIds()).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail("Timestamps stand still after the step, so they do not order the posting and the mass cancel")
+    void massCancelSparesALaterPostingWhileTimestampsStandStill() {
+        venue.getSites().forEach(site -> site.clockOffsetNanos = TimeUnit.MINUTES.toNanos(5));
+        offerEverywhere(a, 90);
+        venue.setIsolated(c.site, true);
+        venue.getSites().forEach(site -> site.clockOffsetNanos = 0);
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        venue.advance(5000);
+        c.offer(2, 90);
+
+        assertThat(healAndListPostingIds()).containsExactly(2L);
+    }
+
+    @Test
     void massCancelEndsAnUnseenPostingFromBeforeClocksWereSetBack() {
         venue.setIsolated(c.site, true);
         c.clockOffsetNanos = TimeUnit.MINUTES.toNanos(5);
@@ -92,10 +141,19 @@ class DelayedCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("Evicted ids are kept as ranges, so the new id may be a repeat")
     void newMassCancelBetweenEvictedIdsIsAccepted() {
+        assertNewIdIsAcceptedAfter(/* massCancelCount= */ 300);
+    }
+
+    @Test
+    @ExpectedToFail("The Bloom filter of evicted ids is saturated, so the new id may be a repeat")
+    void newMassCancelBetweenAnyNumberOfEvictedIdsIsAccepted() {
+        assertNewIdIsAcceptedAfter(/* massCancelCount= */ 50_000);
+    }
+
+    private static void assertNewIdIsAcceptedAfter(int massCancelCount) {
         TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
-        for (int index = 0; index < 300; index++) {
+        for (int index = 0; index < massCancelCount; index++) {
             site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 2L * index, INSTRUMENT));
         }
         site.offer(1, 90);

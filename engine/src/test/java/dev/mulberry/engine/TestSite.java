@@ -56,6 +56,10 @@ final class TestSite implements EngineListener {
     long maxEntryRowCount;
 
     boolean stamping = true;
+
+    /** Whether an unstamped entry has reference time. */
+    boolean hasReferenceTime;
+
     boolean verified = true;
     Consumer<LoggedEvent> localEventObserver = _ -> {};
     Consumer<EntryWriter> entryObserver = _ -> {};
@@ -122,6 +126,9 @@ final class TestSite implements EngineListener {
                 stamping ? START_WALL_NANOS + nowNanos + clockOffsetNanos : HybridTimestamp.UNSTAMPED,
                 nowNanos,
                 verified);
+        if (hasReferenceTime) {
+            entry.setReferenceTime(START_WALL_NANOS + nowNanos + clockOffsetNanos, 0, /* newLeadership= */ false);
+        }
         new MessageHeaderEncoder().wrap(new UnsafeBuffer(entry.getBuffer()), 0).version(rulesVersion);
         engine.apply(entry.getBuffer(), 0, entry.getLength());
         entryObserver.accept(entry);

@@ -23,9 +23,6 @@ final class MassCancelCheck implements SiteReplay.Listener {
     /** Before an upgrade, a mass cancel covers the ids below its own, and each target can trade until its turn. */
     private static final long MAX_RULES_3_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A site without a valid clock cannot measure the time in which a shard has no leader. */
-    private static final long MAX_UNMEASURED_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private record Scope(int accountId, int instrumentId) {}
 
     private record RequestName(int accountId, long requestId) {}
@@ -44,6 +41,9 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     /** Every copy of each mass cancel. Another site may have learnt of it from any of them. */
     private final Map<RequestName, List<HistoryEvent>> copiesByMassCancel;
+
+    /** The lowest acceptance timestamp among the copies that this site has applied. */
+    private final Map<RequestName, Long> earliestTimestampsByMassCancel = new HashMap<>();
 
     private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
 
@@ -68,8 +68,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
                     int firstSite = RequestTrace.getTrace(tracesById, accepted.requestId())
                             .getFirstCopy()
                             .site();
-                    long maxTimestamp =
-                            accepted.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS + MAX_UNMEASURED_DEFERRAL_NANOS;
+                    long maxTimestamp = accepted.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS;
                     copiesByMassCancel
                             .getOrDefault(new RequestName(session.accountId(), accepted.requestId()), List.of())
                             .stream()
@@ -111,6 +110,10 @@ final class MassCancelCheck implements SiteReplay.Listener {
                 starts.putIfAbsent(new RequestName(event.accountId(), event.requestId()), createApplication(event));
             case "IMPORTED" -> lastImportsBySite.put(event.eventId().origin(), event);
             case "MASS_CANCELLED" -> {
+                earliestTimestampsByMassCancel.merge(
+                        new RequestName(event.accountId(), event.requestId()),
+                        computeAcceptanceTimestamp(event),
+                        Math::min);
                 List<Application> massCancels = massCancelsByScope.computeIfAbsent(scope, _ -> new ArrayList<>());
                 if (massCancels.stream().noneMatch(earlier -> earlier.event().requestId() == event.requestId())) {
                     massCancels.add(createApplication(event));
@@ -179,12 +182,17 @@ final class MassCancelCheck implements SiteReplay.Listener {
 
     /** Another site may have opened again before this one learnt of a close, so a close is checked for this site's postings. */
     private boolean isCovered(Application start, Application massCancel) {
-        long leadNanos = start.event().timestamp() - computeAcceptanceTimestamp(massCancel.event());
+        RequestName name = new RequestName(
+                massCancel.event().accountId(), massCancel.event().requestId());
+        long acceptanceTimestamp = computeAcceptanceTimestamp(massCancel.event());
+        if (start.event().requestId() > name.requestId()) {
+            // A site that has applied a repeat first resumes a held posting once it has applied the earlier copy.
+            acceptanceTimestamp = earliestTimestampsByMassCancel.getOrDefault(name, acceptanceTimestamp);
+        }
+        long leadNanos = start.event().timestamp() - acceptanceTimestamp;
         if (isLocal(start.event())) {
             return start.sequence() < massCancel.sequence() && leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS;
         }
-        RequestName name = new RequestName(
-                massCancel.event().accountId(), massCancel.event().requestId());
         List<HistoryEvent> copies = copiesByMassCancel.get(name);
         return leadNanos <= MAX_CLOCK_DIFFERENCE_NANOS
                 && copies != null

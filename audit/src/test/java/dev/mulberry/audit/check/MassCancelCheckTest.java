@@ -93,7 +93,7 @@ class MassCancelCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 10_000})
+    @ValueSource(ints = {0, 9300, 9500, 10_000})
     void detectsDeferredMassCancelThatDatesFromItsEvent(int ageMillis) {
         long requestId = 1000;
         builder.sendRequest(builder.dealer, SITE_A, new MassCancel(requestId, RecordBuilder.BOND));
@@ -102,7 +102,7 @@ class MassCancelCheckTest extends CheckFixture {
         builder.addRepeatedMassCancel(SITE_A, requestId, ageMillis);
 
         assertThat(builder.findViolatedRules())
-                .isEqualTo(ageMillis == 0 ? List.of(Rule.MASS_CANCEL_SPARES_LATER_ONES) : List.of());
+                .isEqualTo(ageMillis < 9400 ? List.of(Rule.MASS_CANCEL_SPARES_LATER_ONES) : List.of());
     }
 
     @Test

@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
  * <p>A mass cancel covers what a site accepted before it learnt of that mass cancel, which is a prefix of that site's log. So any
  * number of them come down to one cut-off timestamp per site. A cut-off never passes the end of a log, and is raised again when
  * a covered posting is imported.
+ *
+ * <p>The latest mass cancel of a scope may repeat one that this site has yet to import. What that copy would not cover is behind a
+ * <em>provisional</em> cut-off.
  */
 public final class CancelScopes extends RequestRows {
 
@@ -51,6 +54,17 @@ public final class CancelScopes extends RequestRows {
 
     /** By site, then by slot: the index of the site's copy, or 0. A client that moves leaves several copies. */
     private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * SLOT_COUNT);
+
+    /** Above this timestamp, the latest mass cancel covers only provisionally. 0 if all its cut-offs are final. */
+    private static final int FINAL_LIMIT = LAYOUT.addLong();
+
+    /** The lowest limit among the copies of the latest mass cancel. */
+    private static final int EARLIEST_LIMIT = LAYOUT.addLong();
+
+    private static final int PROVISIONAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
+
+    /** 1 while {@link HeldPostings} refers to the scope. */
+    private static final int QUEUED = LAYOUT.addLong();
 
     private final OriginLogs logs;
     private final Membership membership;
@@ -85,6 +99,13 @@ public final class CancelScopes extends RequestRows {
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
+        prependMassCancel(scope, origin, requestId, ageMillis);
+        coverKnownEvents(scope, origin);
+    }
+
+    private void prependMassCancel(int scope, int origin, long requestId, long ageMillis) {
+        // A sweep may be unfinished, so this must lower no cut-off.
+        finalizeCutoffs(scope, Long.MAX_VALUE);
         mergeOldestRecent(scope);
         long limit = computeLimit(origin, ageMillis);
         prependRecent(scope, SLOT_IDS, requestId);
@@ -92,7 +113,43 @@ public final class CancelScopes extends RequestRows {
         highestLimit.set(Math.max(highestLimit.get(), limit));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             prependRecent(scope, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
-            raiseCutoff(scope, site, Math.min(limit, logs.getLastTimestamp(site)), origin, requestId);
+        }
+    }
+
+    private void coverKnownEvents(int scope, int origin) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            long throughTimestamp = Math.min(table.get(scope, SLOT_LIMITS), logs.getLastTimestamp(site));
+            raiseCutoff(scope, site, throughTimestamp, origin, table.get(scope, SLOT_IDS));
+        }
+    }
+
+    /**
+     * Like {@link #addMassCancel}, for one that may repeat a copy which this site lacks.
+     *
+     * @param minTimestamp the earliest timestamp of such a copy
+     */
+    public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
+        prependMassCancel(scope, origin, requestId, ageMillis);
+        table.set(scope, FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
+        table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
+        coverKnownEvents(scope, origin);
+    }
+
+    /** Covers this site's log through {@code timestamp}, for the latest mass cancel of {@code scope}. */
+    public void coverLocalEvents(int scope, long timestamp) {
+        raiseCutoff(
+                scope,
+                localSite,
+                Math.min(timestamp, logs.getLastTimestamp(localSite)),
+                findOrigin(scope, 0),
+                table.get(scope, SLOT_IDS));
+    }
+
+    /** Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy. */
+    public void addRepeat(int scope, int origin, long requestId, long limit) {
+        recordCopy(scope, origin, requestId);
+        if (isProvisional(scope, requestId)) {
+            table.set(scope, EARLIEST_LIMIT, Math.min(table.get(scope, EARLIEST_LIMIT), limit));
         }
     }
 
@@ -104,6 +161,10 @@ public final class CancelScopes extends RequestRows {
                 Math.min(computeLimit(origin, ageMillis), logs.getLastTimestamp(origin)),
                 origin,
                 requestId);
+        recordCopy(scope, origin, requestId);
+    }
+
+    private void recordCopy(int scope, int origin, long requestId) {
         int slot = findRecent(scope, requestId);
         if (slot != NOT_RECENT) {
             table.set(scope, getCopyColumns(origin) + slot, logs.getLastIndex(origin));
@@ -148,7 +209,11 @@ public final class CancelScopes extends RequestRows {
     }
 
     public long getCutoffId(int scope, int site) {
-        return table.get(scope, CUTOFF_IDS + site);
+        return table.get(
+                scope,
+                table.get(scope, PROVISIONAL_CUTOFFS + site) > table.get(scope, CUTOFFS + site)
+                        ? SLOT_IDS
+                        : CUTOFF_IDS + site);
     }
 
     int insertScope(int accountId, int instrumentId) {
@@ -156,23 +221,72 @@ public final class CancelScopes extends RequestRows {
     }
 
     boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
-        return scope != NO_ROW && timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_CUTOFFS : CUTOFFS) + site);
+        return scope != NO_ROW
+                && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_CUTOFFS : CUTOFFS) + site)
+                        || (timestamp < table.get(scope, PROVISIONAL_CUTOFFS + site)
+                                && (!onlyIfAcceptedHere || findOrigin(scope, 0) == localSite)));
     }
 
-    /** Returns whether a posting that {@code scope} covers may yet be imported. */
+    boolean coversFinally(int scope, int site, long timestamp) {
+        return timestamp < table.get(scope, CUTOFFS + site);
+    }
+
+    /** Returns whether no copy that would lower a provisional cut-off can still be imported. */
+    boolean isDecidable(int scope) {
+        boolean hasProvisionalCutoff = false;
+        boolean isAcknowledged = true;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            hasProvisionalCutoff |= table.get(scope, PROVISIONAL_CUTOFFS + site) != 0;
+            isAcknowledged &= !isLoggingPeer(site) || hasImportedCopy(scope, site, 0);
+        }
+        return isAcknowledged || !hasProvisionalCutoff;
+    }
+
+    /** Makes the provisional cut-offs final, as far as the earliest copy reaches. */
+    void finalizeCutoffs(int scope) {
+        finalizeCutoffs(scope, table.get(scope, EARLIEST_LIMIT));
+    }
+
+    private void finalizeCutoffs(int scope, long limit) {
+        if (table.get(scope, FINAL_LIMIT) == 0) {
+            return;
+        }
+        table.set(scope, FINAL_LIMIT, 0);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            long throughTimestamp = Math.min(limit, table.get(scope, PROVISIONAL_CUTOFFS + site) - 1);
+            raiseCutoff(scope, site, throughTimestamp, findOrigin(scope, 0), table.get(scope, SLOT_IDS));
+            table.set(scope, PROVISIONAL_CUTOFFS + site, 0);
+        }
+    }
+
+    boolean isQueued(int scope) {
+        return table.get(scope, QUEUED) != 0;
+    }
+
+    void setQueued(int scope, boolean queued) {
+        table.set(scope, QUEUED, queued ? 1 : 0);
+    }
+
+    /** Returns whether a posting that {@code scope} covers is held, or may yet be imported. */
     boolean awaitsAcknowledgement(int scope) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (site != localSite
-                    && Sites.contains(membership.getLoggingSites(), site)
-                    && !hasImportedAll(scope, site)) {
+            if (isLoggingPeer(site) && !hasImportedAll(scope, site)) {
                 return true;
             }
         }
-        return false;
+        return isQueued(scope);
+    }
+
+    private boolean isLoggingPeer(int site) {
+        return site != localSite && Sites.contains(membership.getLoggingSites(), site);
+    }
+
+    private boolean isProvisional(int scope, long requestId) {
+        return table.get(scope, FINAL_LIMIT) != 0 && requestId == table.get(scope, SLOT_IDS);
     }
 
     /** Returns the highest timestamp that a mass cancel covers, if it is {@code ageMillis} older than the last event of {@code origin}. */
-    private long computeLimit(int origin, long ageMillis) {
+    public long computeLimit(int origin, long ageMillis) {
         return logs.getLastTimestamp(origin) - TimeUnit.MILLISECONDS.toNanos(ageMillis) + MAX_CLOCK_DIFFERENCE_NANOS;
     }
 
@@ -246,6 +360,10 @@ public final class CancelScopes extends RequestRows {
 
     private void raiseCutoff(int scope, int site, long throughTimestamp, int origin, long requestId) {
         long cutoff = throughTimestamp + 1;
+        if (isProvisional(scope, requestId) && throughTimestamp > table.get(scope, FINAL_LIMIT)) {
+            raiseCell(scope, PROVISIONAL_CUTOFFS + site, cutoff);
+            cutoff = table.get(scope, FINAL_LIMIT) + 1;
+        }
         if (cutoff > table.get(scope, CUTOFFS + site)) {
             table.set(scope, CUTOFFS + site, cutoff);
             table.set(scope, CUTOFF_IDS + site, requestId);

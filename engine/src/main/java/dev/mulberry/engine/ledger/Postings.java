@@ -52,8 +52,16 @@ public final class Postings extends RequestRows {
     /** A search found that the posting is covered, before the sweep did. */
     public static final int FLAG_AWAITS_SWEEP = 1 << 6;
 
-    public static final int FLAGS_NOT_TRADABLE =
-            FLAG_CANCELLED | FLAG_FROZEN | FLAG_SUSPENDED | FLAG_STOPPED | FLAG_WITHDRAWN | FLAG_AWAITS_SWEEP;
+    /** A mass cancel covers the posting unless it is a repeat; see {@link HeldPostings}. */
+    public static final int FLAG_HELD = 1 << 12;
+
+    public static final int FLAGS_NOT_TRADABLE = FLAG_CANCELLED
+            | FLAG_FROZEN
+            | FLAG_SUSPENDED
+            | FLAG_STOPPED
+            | FLAG_WITHDRAWN
+            | FLAG_AWAITS_SWEEP
+            | FLAG_HELD;
 
     private static final int FLAG_REVIEW_QUEUED = 1 << 5;
     private static final int POSTING_SITE_SHIFT = 8;

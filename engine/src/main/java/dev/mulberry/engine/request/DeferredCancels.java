@@ -42,6 +42,9 @@ final class DeferredCancels {
     /** Which clock measures the deferral. It is 0 before {@link #DEFERRAL_AGE_RULES_VERSION}. */
     private static final int DEFERRAL_CLOCK = 8;
 
+    /** An upper bound of the time of the acceptance, or {@code UNSTAMPED}. */
+    private static final int LATEST_ACCEPTANCE_NANOS = 9;
+
     private static final int HYBRID_CLOCK = 1;
     private static final int SHARD_CLOCK = 2;
 
@@ -63,7 +66,7 @@ final class DeferredCancels {
         StateStore store = state.store();
         clock = state.clock();
         controls = state.controls();
-        queue = new RowQueue(store, "deferredCancels.queue", DEFERRAL_CLOCK + 1);
+        queue = new RowQueue(store, "deferredCancels.queue", LATEST_ACCEPTANCE_NANOS + 1);
         massCancelIds = new KeyedRows(store, "deferredCancels.massCancelIds", KeyedRows.createLayout());
         meter = store.getRowMeter();
         meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
@@ -87,6 +90,7 @@ final class DeferredCancels {
         queue.set(row, AGE_MILLIS, cancel.ageMillis);
         if (controls.getRulesVersion() >= DEFERRAL_AGE_RULES_VERSION) {
             queue.set(row, ACCEPTANCE_TIMESTAMP, readHybridTime());
+            queue.set(row, LATEST_ACCEPTANCE_NANOS, clock.getLatestTimeNanos());
             queue.set(row, ACCEPTANCE_SHARD_NANOS, clock.getShardTimeNanos());
             queue.set(
                     row,
@@ -139,9 +143,14 @@ final class DeferredCancels {
                 Math.max(0, readHybridTime() - queue.get(row, ACCEPTANCE_TIMESTAMP)) / ShardClock.NANOS_PER_MILLI;
         long shardMillis =
                 (clock.getShardTimeNanos() - queue.get(row, ACCEPTANCE_SHARD_NANOS)) / SHARD_NANOS_PER_AGE_MILLI;
+        // Unlike shard time, this includes the time without a leader.
+        long latestNanos = queue.get(row, LATEST_ACCEPTANCE_NANOS);
+        long wallMillis = latestNanos == HybridTimestamp.UNSTAMPED
+                ? 0
+                : (clock.getWallNanos() - latestNanos) / ShardClock.NANOS_PER_MILLI;
         return switch (queue.getInt(row, DEFERRAL_CLOCK)) {
             case HYBRID_CLOCK -> hybridMillis;
-            case SHARD_CLOCK -> Math.min(hybridMillis, shardMillis);
+            case SHARD_CLOCK -> Math.min(hybridMillis, Math.max(shardMillis, wallMillis));
             default -> 0;
         };
     }

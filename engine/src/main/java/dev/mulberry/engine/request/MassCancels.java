@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.MassCancelIds;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.Sites;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +24,9 @@ public final class MassCancels {
 
     /** How long a copy may arrive after another site has accepted one: the client library's default request timeout. */
     private static final long MAX_COPY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Under earlier rules each copy of a mass cancel covers its site's log up to its own timestamp. */
+    private static final int EARLIEST_COPY_RULES_VERSION = 5;
 
     private final ShardState state;
     private final Withdrawals withdrawals;
@@ -99,7 +103,7 @@ public final class MassCancels {
         } else if (event.getType() == EventType.MASS_CANCELLED) {
             int scope = withdrawals.findOrCreateScope(event.getAccountId(), event.getInstrumentId());
             if (isApplied(event.getAccountId(), event.getRequestId(), event.getInstrumentId())) {
-                scopes.addCopy(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
+                addCopy(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
             } else {
                 addMassCancel(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
             }
@@ -116,8 +120,45 @@ public final class MassCancels {
                 || ids.containsId(accountId, requestId, instrumentId);
     }
 
+    private boolean datesFromEarliestCopy() {
+        return state.controls().getRulesVersion() >= EARLIEST_COPY_RULES_VERSION;
+    }
+
+    private void addCopy(int scope, int origin, long requestId, long ageMillis) {
+        if (datesFromEarliestCopy()) {
+            scopes.addRepeat(scope, origin, requestId, computeLocalLimit(origin, ageMillis));
+        } else {
+            scopes.addCopy(scope, origin, requestId, ageMillis);
+        }
+    }
+
+    private long computeLocalLimit(int origin, long ageMillis) {
+        return state.clock().findMaxTimestampAt(scopes.computeLimit(origin, ageMillis));
+    }
+
+    /**
+     * Returns the earliest timestamp of a copy that this site may lack. An id that is the current time in microseconds has no earlier copy.
+     * A result that is too high only cancels postings that could have been held.
+     */
+    private long findEarliestMissingCopy(int origin, long requestId) {
+        long copyTimestamp = state.logs().getLastTimestamp(origin);
+        long importedTimestamp = copyTimestamp;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (site != state.getLocalSite()
+                    && Sites.contains(state.membership().getLoggingSites(), site)) {
+                importedTimestamp = Math.min(importedTimestamp, state.logs().getLastTimestamp(site));
+            }
+        }
+        return Math.clamp(TimeUnit.MICROSECONDS.toNanos(requestId), importedTimestamp, copyTimestamp);
+    }
+
     private void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
-        scopes.addMassCancel(scope, origin, requestId, ageMillis);
+        if (datesFromEarliestCopy()) {
+            scopes.addPossibleRepeat(scope, origin, requestId, ageMillis, findEarliestMissingCopy(origin, requestId));
+            scopes.coverLocalEvents(scope, computeLocalLimit(origin, ageMillis));
+        } else {
+            scopes.addMassCancel(scope, origin, requestId, ageMillis);
+        }
         ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
     }
 

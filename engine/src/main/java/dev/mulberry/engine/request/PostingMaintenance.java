@@ -88,8 +88,12 @@ final class PostingMaintenance {
         if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
             return;
         }
-        if (postings.getSuspendAfterMillis(posting) > 0) {
+        boolean isHeldAtHome =
+                postings.hasAnyFlag(posting, Postings.FLAG_HELD) && postings.getHome(posting) == localSite;
+        if (postings.getSuspendAfterMillis(posting) > 0 && !isHeldAtHome) {
             updateSuspension(posting);
+        } else if (isHeldAtHome != postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED)) {
+            suspensions.logChange(posting, isHeldAtHome);
         }
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
             releaseReserve(posting);

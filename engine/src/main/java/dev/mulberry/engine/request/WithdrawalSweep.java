@@ -61,11 +61,15 @@ final class WithdrawalSweep {
 
     /** Returns the shard time from which {@link #runStep} has work. */
     long getNextStepNanos() {
-        return accountQueue.isEmpty() ? rows.getNextTimeoutNanos() : 0;
+        return accountQueue.isEmpty() && !rows.getHeldPostings().hasDecidableScope() ? rows.getNextTimeoutNanos() : 0;
     }
 
     void runStep() {
         if (rows.cancelOverduePosting()) {
+            return;
+        }
+        if (rows.getHeldPostings().hasDecidableScope()) {
+            startSweep(rows.getHeldPostings().decideScope());
             return;
         }
         int accountId = (int) accountQueue.removeHead();

@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.HeldPostings;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -37,6 +38,7 @@ final class WithdrawnRows {
     private final WaitingOrders orders;
     private final EventLog log;
     private final Cancels cancels;
+    private final HeldPostings heldPostings;
 
     /** The postings that another site is expected to cancel, by deadline. */
     private final RowQueue stoppedPostings;
@@ -51,18 +53,30 @@ final class WithdrawnRows {
         this.orders = orders;
         this.log = log;
         this.cancels = cancels;
+        heldPostings = new HeldPostings(state);
         stoppedPostings = new RowQueue(state.store(), "withdrawnRows.stoppedPostings", LAYOUT.getWidth());
     }
 
-    /** Cancels or stops {@code posting}, which may be {@code NO_ROW}, if it is withdrawn. */
+    HeldPostings getHeldPostings() {
+        return heldPostings;
+    }
+
+    /** Cancels, stops or holds {@code posting}, which may be {@code NO_ROW}, if it is withdrawn. */
     void reviewPosting(int posting) {
-        if (posting == NO_ROW
-                || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
-                || !withdrawals.coversPosting(posting)) {
+        if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+            return;
+        }
+        if (!withdrawals.coversPosting(posting)) {
+            heldPostings.releaseIfSpared(posting);
             return;
         }
         rematchOrders(postings.getBook(posting));
         state.escrow().applyTransitions(posting);
+        if (!withdrawals.isCancelledByClose(posting)
+                && !state.controls().getInstruments().isDelisted(postings.getInstrumentId(posting))
+                && heldPostings.tryHoldPosting(posting)) {
+            return;
+        }
         int scope = withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ false);
         long massCancelId =
                 scope == NO_ROW ? 0 : withdrawals.getScopes().getCutoffId(scope, postings.getPostingSite(posting));

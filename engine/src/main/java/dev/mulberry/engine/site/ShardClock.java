@@ -19,6 +19,15 @@ public final class ShardClock {
     /** Stands for a gap across which reference time was set back, and whose length is therefore unknown. */
     private static final long UNKNOWN_GAP_NANOS = TimeUnit.DAYS.toNanos(1);
 
+    /** Reference time can move by less than this without any clock being set. */
+    private static final long MIN_SETBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Reference time was last set back to no less than this. */
+    private long setbackStartNanos;
+
+    /** The highest timestamp before that, with room for those that follow while the hybrid clock stands still. */
+    private long setbackEndTimestamp;
+
     /** Elapsed time minus shard time. */
     private long gapSumNanos;
 
@@ -31,9 +40,15 @@ public final class ShardClock {
     /** Valid during one entry, so not part of the state. */
     private long wallNanos;
 
+    /** Likewise valid during one entry. */
+    private long latestTimeNanos;
+
     public ShardClock(StateStore store) {
         store.addScalar("shardClock.shardTimeNanos", () -> shardTimeNanos, value -> shardTimeNanos = value);
         store.addScalar("shardClock.lastTimestamp", () -> lastTimestamp, value -> lastTimestamp = value);
+        store.addScalar("shardClock.setbackStartNanos", () -> setbackStartNanos, value -> setbackStartNanos = value);
+        store.addScalar(
+                "shardClock.setbackEndTimestamp", () -> setbackEndTimestamp, value -> setbackEndTimestamp = value);
         store.addScalar("shardClock.gapSumNanos", () -> gapSumNanos, value -> gapSumNanos = value);
         store.addScalar(
                 "shardClock.referenceOffsetNanos", () -> referenceOffsetNanos, value -> referenceOffsetNanos = value);
@@ -46,14 +61,36 @@ public final class ShardClock {
 
     /** Takes the bounds of reference time from the current entry, and adds the gap before a leadership's first stamped entry. */
     public void recordReferenceTime(long earliestNanos, long latestNanos, boolean newLeadership) {
+        latestTimeNanos = latestNanos;
         if (wallNanos == HybridTimestamp.UNSTAMPED) {
             return;
+        }
+        long setbackNanos = shardTimeNanos + referenceOffsetNanos - earliestNanos;
+        if (referenceOffsetNanos != 0 && setbackNanos > MIN_SETBACK_NANOS) {
+            // The time without a leader is unknown, and hides that much of the step.
+            recordSetback(newLeadership ? 0 : lastTimestamp - setbackNanos - MIN_SETBACK_NANOS);
         }
         if (newLeadership && referenceOffsetNanos != 0) {
             long gapNanos = latestNanos - shardTimeNanos - referenceOffsetNanos;
             gapSumNanos += gapNanos >= 0 ? gapNanos : UNKNOWN_GAP_NANOS;
         }
         referenceOffsetNanos = earliestNanos - shardTimeNanos;
+    }
+
+    /** Steps whose ranges overlap count as one. */
+    private void recordSetback(long startNanos) {
+        setbackStartNanos = startNanos <= setbackEndTimestamp ? Math.min(setbackStartNanos, startNanos) : startNanos;
+        setbackEndTimestamp = lastTimestamp + MIN_SETBACK_NANOS;
+    }
+
+    /** Returns the highest timestamp that this shard may have issued by {@code timeNanos}. It is higher if clocks were set back across that time. */
+    public long findMaxTimestampAt(long timeNanos) {
+        return timeNanos >= setbackStartNanos ? Math.max(timeNanos, setbackEndTimestamp) : timeNanos;
+    }
+
+    /** Returns an upper bound of the entry's time, even if it is unstamped, or {@code UNSTAMPED} if its leader had no reference time. */
+    public long getLatestTimeNanos() {
+        return latestTimeNanos;
     }
 
     public long getElapsedNanos() {

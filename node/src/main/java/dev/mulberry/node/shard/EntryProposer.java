@@ -185,11 +185,15 @@ final class EntryProposer {
         lastProposedShardTimeNanos = nowNanos + shardTimeOffsetNanos;
         writer.writeHeader(wallNanos, lastProposedShardTimeNanos, originLogVerified);
         TimeEstimate reference = clockGuard.getReferenceEstimate();
+        long rawNanos = timeSource.getRawMonotonicNanos();
         if (reference != null && wallNanos != HybridTimestamp.UNSTAMPED) {
-            long rawNanos = timeSource.getRawMonotonicNanos();
             writer.setReferenceTime(
                     reference.getTimeAt(rawNanos), reference.getUncertaintyAt(rawNanos), !hasStampedEntry);
             hasStampedEntry = true;
+        } else if (reference != null) {
+            // After a step of all clocks, it is reference time that is wrong until the next probe.
+            long latestNanos = Math.max(timeSource.getWallNanos(), reference.getTimeAt(rawNanos));
+            writer.setReferenceTime(latestNanos, reference.getUncertaintyAt(rawNanos), /* newLeadership= */ false);
         }
         writer.setPeerSilences(
                 silenceSourcesBySite[Sites.getFirstPeer(node.getSite())].applyAsLong(nowNanos),

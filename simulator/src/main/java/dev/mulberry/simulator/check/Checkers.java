@@ -90,7 +90,7 @@ public final class Checkers {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
         matchingChecker.recordRequest(tracked);
         withdrawalChecker.recordSend(
-                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()));
+                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()), scheduler.getWallNanos());
         deadlineChecker.recordRequest(tracked);
     }
 

@@ -53,6 +53,7 @@ final class WithdrawalChecker {
         final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
         final Map<MassCancel, Long> ageMillisByMassCancel = new HashMap<>();
 
+        final Map<MassCancel, Long> earliestLimitsByMassCancel = new HashMap<>();
         final Map<MassCancel, Deferral> deferralsByMassCancel = new HashMap<>();
 
         long closeSequence;
@@ -65,6 +66,7 @@ final class WithdrawalChecker {
     private final Map<MassCancel, Long> firstSequencesByMassCancel = new HashMap<>();
     private final Map<RequestKey, Long> acceptanceSequences = new HashMap<>();
     private final Map<RequestKey, Long> sendSequences = new HashMap<>();
+    private final Map<RequestKey, Long> sendNanosByRequest = new HashMap<>();
     private final Set<MassCancel> deferredMassCancels = new HashSet<>();
 
     /** The highest timestamp that any copy of each mass cancel may cover. */
@@ -77,7 +79,8 @@ final class WithdrawalChecker {
         this.requests = requests;
     }
 
-    void recordSend(RequestKey request) {
+    void recordSend(RequestKey request, long trueWallNanos) {
+        sendNanosByRequest.putIfAbsent(request, trueWallNanos);
         sendSequences.putIfAbsent(request, ++sequence);
     }
 
@@ -138,18 +141,19 @@ final class WithdrawalChecker {
         Event event = committed.event();
         MassCancel massCancel = new MassCancel(
                 committed.id().shard(), event.getAccountId(), event.getInstrumentId(), event.getRequestId());
-        long acceptanceTimestamp =
-                event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
+        long acceptanceTimestamp = computeAcceptanceTimestamp(event);
         limitsByMassCancel.merge(massCancel, acceptanceTimestamp + MAX_LEAD_NANOS, Math::max);
 
         Deferral deferral = view.deferralsByMassCancel.get(massCancel);
         long deferralNanos = deferral == null ? 0 : engine.getShardTimeNanos() - deferral.shardNanos();
         if (deferral != null && !deferral.mayHaveClientAge()) {
+            long sendNanos = sendNanosByRequest.getOrDefault(
+                    new RequestKey(event.getAccountId(), event.getRequestId()), trueWallNanos);
             long maxAgeNanos = deferral.wallNanos() == HybridTimestamp.UNSTAMPED
-                    ? deferralNanos
+                    ? Math.max(deferralNanos, event.getTimestamp() - sendNanos + TimestampChecker.MAX_ERROR_NANOS)
                     : Math.max(event.getTimestamp(), engine.getEntryWallNanos()) - deferral.wallNanos();
             require(
-                    event.getTimestamp() - acceptanceTimestamp <= maxAgeNanos,
+                    event.getTimestamp() - acceptanceTimestamp <= Math.max(0, maxAgeNanos),
                     "the age of %s exceeds its deferral of %d ns",
                     committed,
                     maxAgeNanos);
@@ -185,12 +189,24 @@ final class WithdrawalChecker {
             if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
                 boolean wasLive = precedesApplication(getStart(target), massCancel)
                         && getStart(target).timestamp() - view.timestampsByMassCancel.getOrDefault(massCancel, 0L)
-                                <= computeMaxLeadNanos(view, massCancel, getStart(target));
+                                <= computeMaxLeadNanos(view, massCancel, getStart(target))
+                        && !followsEarliestCopy(view, massCancel, target);
                 boolean wasInFlight =
                         scopeAccountId != ALL_ACCOUNTS && requests.precedesInSession(target, massCancel.requestId());
                 require(!wasLive && !wasInFlight, "%s follows %s, which covers %s", committed, massCancel, target);
             }
         }
+    }
+
+    /** A site that has applied a repeat first resumes a held posting once it has applied the earlier copy. */
+    private boolean followsEarliestCopy(View view, MassCancel massCancel, RequestKey target) {
+        return target.requestId() > massCancel.requestId()
+                && getStart(target).timestamp()
+                        > view.earliestLimitsByMassCancel.getOrDefault(massCancel, Long.MAX_VALUE);
+    }
+
+    private static long computeAcceptanceTimestamp(Event massCancel) {
+        return massCancel.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(massCancel.get(EventField.AGE_MILLIS));
     }
 
     /** A site can open again before it imports another's close, so a close covers only what precedes its first event. */
@@ -241,6 +257,11 @@ final class WithdrawalChecker {
     private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
         getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, event.getTimestamp());
         getView(viewKey).ageMillisByMassCancel.putIfAbsent(massCancel, event.get(EventField.AGE_MILLIS));
+        if (massCancel.accountId() != ALL_ACCOUNTS) {
+            getView(viewKey)
+                    .earliestLimitsByMassCancel
+                    .merge(massCancel, computeAcceptanceTimestamp(event) + MAX_LEAD_NANOS, Math::min);
+        }
         firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
         getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
     }

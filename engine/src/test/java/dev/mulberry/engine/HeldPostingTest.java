@@ -1,0 +1,124 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Site c gets a mass cancel without an age while site a, which may have accepted its first copy, is cut off. */
+class HeldPostingTest extends ThreeSiteFixture {
+    private static final long CANCEL_ID = 1000;
+
+    @BeforeEach
+    void isolateSite() {
+        venue.setIsolated(a.site, true);
+    }
+
+    @Test
+    void postingThatFollowsTheFirstCopyTradesAgainAtEverySite() {
+        cancelAll(a, CANCEL_ID);
+        postAndCancelAll(CANCEL_ID + 1);
+        venue.getSites().forEach(TestSite::restartFromSnapshot);
+
+        healAndBuyEverywhere();
+
+        assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(1);
+        assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
+        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).singleElement().matches(quota -> quota.filled() == 15);
+    }
+
+    @Test
+    void newMassCancelStopsThePostingAtOnceAndEndsItAtTheHeal() {
+        postAndCancelAll(CANCEL_ID + 1);
+        b.buy(1, TimeInForce.DAY, 5);
+        c.buy(2, TimeInForce.DAY, 5);
+
+        healAndBuyEverywhere();
+
+        assertThat(venue.getSites())
+                .allMatch(site -> site.findEvents(EventType.FILL).isEmpty() && site.engine.getPostingCount() == 0);
+    }
+
+    @Test
+    void postingThatPrecedesTheFirstCopyEndsAtTheHeal() {
+        venue.advance(5000);
+        c.offer(CANCEL_ID + 1, 90);
+        cancelAll(a, CANCEL_ID);
+        postAndCancelAll(CANCEL_ID + 2);
+
+        healAndBuyEverywhere();
+
+        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10))
+                .map(PostingQuota::requestId)
+                .containsExactly(CANCEL_ID + 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void heldPostingIsCancelledByARetirementOrTheNextMassCancel(boolean isRetired) {
+        postAndCancelAll(CANCEL_ID + 1);
+
+        if (isRetired) {
+            retireSite(a, b);
+        } else {
+            cancelAll(c, CANCEL_ID + 2);
+        }
+        venue.advancePastTimeouts();
+
+        assertThat(c.engine.isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT)).isFalse();
+    }
+
+    @Test
+    void postingWithAnEarlierIdIsCancelledAtOnce() {
+        postAndCancelAll(CANCEL_ID - 1);
+
+        assertThat(c.engine.isFillable(DEALER, CANCEL_ID - 1, INSTRUMENT)).isFalse();
+    }
+
+    @Test
+    void massCancelWhoseIdIsTheCurrentTimeCancelsAtOnce() {
+        long nowMicros = TimeUnit.NANOSECONDS.toMicros(TestSite.START_WALL_NANOS + c.nowNanos);
+        c.offer(nowMicros + 1, 90);
+
+        cancelAll(c, nowMicros);
+
+        assertThat(c.engine.isFillable(DEALER, nowMicros + 1, INSTRUMENT)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Holding postings with unrelated ids would delay the reports of every mass cancel at a cut-off site")
+    void repeatSparesALaterPostingWithALowerId() {
+        cancelAll(a, CANCEL_ID);
+        postAndCancelAll(CANCEL_ID - 1);
+
+        healAndBuyEverywhere();
+
+        assertThat(a.engine.getPostingCount()).isOne();
+    }
+
+    private void postAndCancelAll(long postingId) {
+        venue.advance(5000);
+        c.offer(postingId, 90);
+        cancelAll(c, CANCEL_ID);
+        venue.advance(10_000);
+    }
+
+    private void healAndBuyEverywhere() {
+        healSite(a);
+        venue.advance(6000);
+        venue.getSites().forEach(site -> site.buy(10 + site.site, TimeInForce.DAY, 5));
+        venue.advancePastTimeouts();
+    }
+
+    private static void cancelAll(TestSite site, long requestId) {
+        site.commit(site.commands.writeMassCancel(DEALER, requestId, ALL_INSTRUMENTS));
+    }
+}
