@@ -25,3 +25,22 @@ Each account first had a sequence of its own. Two accounts of one process then d
 A process above 15,625 ids/s also uses the residues that it has not seen in use.
 Two processes get one residue if a node's rotation (seven logons, with nine nodes) lies between them. They can then collide until either has received a report
 of the other. If their requests also agree in all that a report shows, both get the one outcome.
+
+## Second fix: equal requests
+
+Ids from a clock cannot be unique for any number of processes that draw them without waiting, so a collision is now detected. The library announces the first use
+of an id that it generated (`NewRequestId`), and takes no report for its answer until `RequestStarted`. The leader sends that ahead of the command's first event,
+and refuses an announced duplicate as `REQUEST_ID_REUSED`.
+
+**Alternatives.** A tag of the sender in each event would also survive faults, but adds a field to ten event types, which have no optional fields.
+Refusing every announced duplicate would reject an order that a standby process had resent before its paused primary sent it. The leader therefore caches
+up to 1,024 unannounced clock ids.
+A gateway first sent `RequestStarted` as soon as it lost a leader. Clients took that for a sign of life and stayed up to 0.6 s longer on a cut-off node, as `FailoverStallTest` showed.
+
+**Test.** `NewRequestIdTest` and `RequestHandleTest.anEqualOrderOfAnotherProcessWithTheSameNewIdIsNoOutcome`. The simulator's clients announce every first copy.
+
+**Cost.** 20 bytes each way per request, and three messages in schema version 4 and the feed. The library remembers at least 65,536 unsent ids per account.
+
+**Open.** If the connection or the leader is lost between a colliding request and its answer, its next copy is a resend, and gets the other's outcome.
+The log is the same whichever process's copy ran, so only that tag could tell. Answering `OUTCOME_UNKNOWN` would end every request that a failover interrupts.
+A test in `ResendTest` that is expected to fail shows it.

@@ -13,3 +13,19 @@ from before the session, or is another id sent within one request timeout of res
 
 **Cost.** Some true rejections are reported as unknown: of an id below 64 later ones that ran, and of an application's own ids just after a restart.
 A new session still cannot recognize a counter id that is resent without a token, or later than that.
+
+## Second fix: counter ids
+
+Only the venue knows whether a counter id has run. `RefusalVerifier` now holds the refusal of any id that this process did not generate, and asks the shard's
+request table (`RequestIdQuery`). Without an answer the result is `OUTCOME_UNKNOWN`. The answer has the account's highest id in the shard, so a rising counter needs
+one query per shard and connection.
+
+**Alternatives.** Reporting every such refusal as unknown would make an invalid price unknown for ever. The highest id alone, sent at logon, does the same
+to a counter beside one clock id. A status query reads history, which an overloaded site cannot afford per refusal.
+
+**Test.** `ResendTest` and `NewRequestIdTest.aQueryTellsWhetherAnIdHasRun`. Three tests in `RetryTest` now declare their ids as generated.
+
+**Cost.** Such a refusal can take a further round trip. A new request with an application's own id is unknown, not rejected, if the site or the shard is down.
+
+**Open.** A first copy that is still in a stalled node or network can run after the shard has said no. Until then this run equals one without a first copy, at the client
+and at the leader. A tombstone for each refused id would close that, but needs a log entry per refusal under overload, and would bar the documented retry with the same id.

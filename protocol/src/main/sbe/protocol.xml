@@ -260,6 +260,19 @@
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
   </sbe:message>
 
+  <!--
+    Client: precedes the first copy of a Post, Amend or Order whose id it has generated. If another connection has announced
+    and used that id too, the request is refused with REQUEST_ID_REUSED.
+  -->
+  <sbe:message name="NewRequestId" id="44" sinceVersion="4">
+    <field name="requestId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway: precedes the reports of a request that NewRequestId announced. Earlier reports with that id answer another request. -->
+  <sbe:message name="RequestStarted" id="45" sinceVersion="4">
+    <field name="requestId" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Dealer or trader: cancels a posting or an order at any site. It never waits for cursor. -->
   <sbe:message name="Cancel" id="13">
     <field name="requestId" id="1" type="int64"/>
@@ -381,6 +394,20 @@
     <field name="archivedThroughTimestamp" id="5" type="timestamp" sinceVersion="4"
            description="In the last part: reports of the request up to this time may be archived; 0 if none can be"/>
     <data name="reports" id="4" type="varBytes" description="ExecutionReport frames, in history order"/>
+  </sbe:message>
+
+  <!-- Client: asks whether this site has logged a request of the account. It reads no history. -->
+  <sbe:message name="RequestIdQuery" id="46" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="requestId" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway: answers RequestIdQuery. -->
+  <sbe:message name="RequestIdStatus" id="47" sinceVersion="4">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="mayHaveRun" id="2" type="BooleanType" description="Whether it was logged, or is older than the shard remembers"/>
+    <field name="highestRequestId" id="3" type="int64" description="No posting, amend, order or cancel of the account above it has run in this shard"/>
   </sbe:message>
 
   <!-- Client: looks up one symbol or, if symbol is empty, lists one page of instruments in id order. -->

@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Protocol;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -50,6 +51,7 @@ final class RequestIds {
         private long burstEndMicros;
     }
 
+    private final UnsentIds unsentIds = new UnsentIds();
     private final Sequence sequence;
     private final LongSupplier microsClock;
     private final RandomGenerator random;
@@ -84,6 +86,10 @@ final class RequestIds {
                         logon.requestIdSlot()));
     }
 
+    UnsentIds getUnsentIds() {
+        return unsentIds;
+    }
+
     /** Returns an id that is at least as high as all generated so far, and below all later ones. */
     long getBoundaryId() {
         synchronized (sequence) {
@@ -99,6 +105,7 @@ final class RequestIds {
             evictIdsBelow(nowMicros - RETENTION_MICROS);
         }
         recentIds[recentIdCount++] = requestId;
+        unsentIds.addId(requestId);
         return requestId;
     }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class RequestTracker implements SessionListener {
     private final Long2ObjectHashMap<RequestHandle> handlesById = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Queue<UnconfirmedFill>> fillsByLog = new Long2ObjectHashMap<>();
     private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
+    private LongPredicate foreignReportFilter = requestId -> false;
     private volatile @Nullable LogonDetails logon;
     private volatile @Nullable RequestIds requestIds;
 
@@ -47,6 +49,11 @@ final class RequestTracker implements SessionListener {
 
     RequestIds getRequestIds() {
         return Objects.requireNonNull(requestIds);
+    }
+
+    /** Sets the test for the request ids whose current reports answer another process. */
+    void setForeignReportFilter(LongPredicate filter) {
+        foreignReportFilter = filter;
     }
 
     /** Returns a future for the next logon, which fails if the session closes first. */
@@ -202,6 +209,7 @@ final class RequestTracker implements SessionListener {
     private void updateHandle(long requestId, ExecutionReportDecoder encodedReport) {
         RequestHandle handle = handlesById.get(requestId);
         if (handle == null
+                || foreignReportFilter.test(requestId)
                 || !ReportMatcher.answersRequest(
                         encodedReport, handle.getRequest(), getLogon().getSite())) {
             return;

@@ -76,7 +76,7 @@ public final class Session implements AutoCloseable {
     /**
      * Returns an id above all earlier ones of this process. It follows the wall clock in microseconds, so ids also rise across restarts.
      * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
-     * Processes of one account avoid each other's ids, once they have received each other's reports.
+     * Processes of one account avoid each other's ids. If two still generate the same one, the later request gets {@code REQUEST_ID_REUSED}.
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.
      */
     public long nextRequestId() {
@@ -294,10 +294,15 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Tells the core which ids precede this session. Call it before the application can generate one. */
+    /** Tells the core which ids precede this session, and which are new. Call it before the application can generate one. */
     Session recordStartClockId() {
         long boundaryId = tracker.getRequestIds().getBoundaryId();
-        driver.enqueueTask(() -> driver.getCore().setStartClockId(boundaryId));
+        driver.enqueueTask(() -> {
+            SessionCore core = driver.getCore();
+            core.setStartClockId(boundaryId);
+            core.setUnsentIds(tracker.getRequestIds().getUnsentIds());
+            tracker.setForeignReportFilter(core::isAwaitingStart);
+        });
         return this;
     }
 

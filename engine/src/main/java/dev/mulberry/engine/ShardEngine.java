@@ -321,6 +321,11 @@ public final class ShardEngine {
         return state.requests().mayHaveRun(accountId, requestId, instrumentId);
     }
 
+    /** Returns an id above which {@link #mayHaveRun} is false for the account. */
+    public long getHighestRequestId(int accountId) {
+        return state.requests().getHighestId(accountId);
+    }
+
     /** Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet. */
     public boolean isPostingCancelPending(Event cancelPending) {
         return queries.isPostingCancelPending(cancelPending);

@@ -3,6 +3,7 @@ package dev.mulberry.client.session;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Request;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -54,6 +56,12 @@ final class PendingRequests {
         /** An earlier copy may have been executed. */
         boolean uncertain;
 
+        /** This process generated the id, and no earlier entry has sent a copy that can run. */
+        boolean hasNewId;
+
+        /** The node has sent {@code RequestStarted}, or will send none for the copy in flight. */
+        boolean started;
+
         /** The listener has heard that this site accepted an earlier copy. */
         boolean acceptanceReported;
 
@@ -84,6 +92,11 @@ final class PendingRequests {
             return entry;
         }
 
+        /** A cancel is exempt, because an equal one of another process has the same effect. */
+        boolean isAwaitingStart() {
+            return hasNewId && !started && !uncertain && !request.isCancel();
+        }
+
         boolean isRepeatOfAcceptedCancel() {
             return expiryNanos == Long.MAX_VALUE;
         }
@@ -100,6 +113,8 @@ final class PendingRequests {
 
     private final UncertainRequests uncertainRequests;
     private final ResendDetector resendDetector;
+    private final RefusalVerifier verifier;
+    private final RefusalReporter refusals;
     private final Cursors cursors;
     private final RequestEncoder encoder;
     private final SessionOptions options;
@@ -114,7 +129,9 @@ final class PendingRequests {
     /** The entries that repeat an accepted cancel. They do not count towards {@code maxPendingRequests}. */
     private int repeatCount;
 
+    private UnsentIds unsentIds = new UnsentIds();
     private int site;
+    private boolean nodeChecksRequestIds;
     private boolean subscribed;
     private boolean answered;
     private boolean isRelay;
@@ -124,10 +141,13 @@ final class PendingRequests {
             RequestEncoder encoder,
             SessionOptions options,
             SessionListener listener,
+            Consumer<Query<?>> querySender,
             LongSupplier nanoClock) {
         acceptedMassCancels = new AcceptedMassCancels(nanoClock);
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         resendDetector = new ResendDetector(options);
+        verifier = new RefusalVerifier(querySender);
+        refusals = new RefusalReporter(resendDetector, verifier, listener);
         this.cursors = cursors;
         this.encoder = encoder;
         this.options = options;
@@ -136,6 +156,10 @@ final class PendingRequests {
 
     void setStartClockId(long requestId) {
         resendDetector.setStartClockId(requestId);
+    }
+
+    void setUnsentIds(UnsentIds unsentIds) {
+        this.unsentIds = unsentIds;
     }
 
     boolean isEmpty() {
@@ -187,8 +211,13 @@ final class PendingRequests {
 
     void addRequest(Request request, @Nullable FrameWriter writer, long nowNanos) {
         Entry existing = entriesById.get(request.requestId());
-        if (existing != null && !existing.request.equals(request)) {
-            listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.request);
+        Request openRequest = existing != null ? existing.request : verifier.findRequest(request.requestId());
+        if (openRequest != null && !openRequest.equals(request)) {
+            listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + openRequest);
+            return;
+        }
+        if (openRequest != null && existing == null) {
+            // The refusal that is being verified answers this copy too.
             return;
         }
         if (existing != null && existing.repeatedAnswer == null) {
@@ -213,24 +242,33 @@ final class PendingRequests {
         Entry entry = new Entry(request, nowNanos + options.getRequestTimeout().toNanos());
         // This copy needs the whole answer, of which the previous one has consumed a part.
         entry.uncertain = existing != null;
+        entry.hasNewId = unsentIds.removeId(request.requestId());
         sendEntry(entry, writer);
         putEntry(entry);
     }
 
     /** Reports that a copy of {@code request} did not run, or {@code OUTCOME_UNKNOWN} if the application may have sent one before. */
     void rejectCopy(Request request, long submissionNanos, Reason reason, String detail) {
-        if (reason != Reason.REQUEST_ID_REUSED
-                && !appliesToEveryCopy(reason)
-                && resendDetector.mayHaveRun(request.requestId(), submissionNanos)) {
-            reportUnknownOutcome(request, reason, detail);
-        } else {
-            listener.onRejected(request, reason, detail);
+        refusals.rejectCopy(request, unsentIds.containsId(request.requestId()), submissionNanos, reason, detail);
+    }
+
+    /** Returns whether the node has yet to start the request, so that a report with its id answers another process. */
+    boolean isAwaitingStart(long requestId) {
+        Entry entry = entriesById.get(requestId);
+        return entry != null && entry.isAwaitingStart();
+    }
+
+    void onRequestStarted(long requestId) {
+        Entry entry = entriesById.get(requestId);
+        if (entry != null) {
+            entry.started = true;
         }
     }
 
     /** Records a report that the stream delivers for the first time. */
     void onReport(ExecutionReportDecoder report) {
         uncertainRequests.onReport(report);
+        verifier.recordReportedId(report.shard(), report.requestId());
         recordStreamedReport(report.requestId(), report);
         if (report.reportType() == ReportType.CANCELLED) {
             recordStreamedReport(report.targetRequestId(), report);
@@ -308,7 +346,7 @@ final class PendingRequests {
             return;
         }
         entry.inFlight = false;
-        if (appliesToEveryCopy(reason)) {
+        if (RefusalReporter.appliesToEveryCopy(reason)) {
             entry.uncertain = false;
         }
         entry.uncertain |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;
@@ -356,6 +394,7 @@ final class PendingRequests {
             entry.inFlight = false;
         }
         acceptedMassCancels.forEach(this::repeatAcceptedCancel);
+        verifier.onDisconnected();
     }
 
     void onSiteChanged() {
@@ -367,11 +406,12 @@ final class PendingRequests {
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
-    void onConnected(FrameWriter writer, int newSite, boolean subscribedToReports, long logonNanos) {
-        site = newSite;
-        resendDetector.onConnected(logonNanos);
+    void onConnected(FrameWriter writer, LogonDetails logon, boolean subscribedToReports, long logonNanos) {
+        site = logon.getSite();
+        nodeChecksRequestIds = logon.requestIdSlot() != LogonDetails.NO_REQUEST_ID_SLOT;
         // A return to the home node replaces a connection that has not failed.
         onDisconnected();
+        refusals.onConnected(nodeChecksRequestIds, logonNanos);
         // A standby that was logged on while the site still accepted cancels is no replacement, and a partition leaves
         // thousands.
         if (logonNanos >= newestAcceptedCancelNanos) {
@@ -392,6 +432,7 @@ final class PendingRequests {
 
     /** Ends every request. A cancel whose acceptance was reported is not rejected, because that acceptance was true. */
     void abandonAllRequests(String detail) {
+        verifier.onDisconnected();
         for (Entry repeat : selectEntries(entry -> entry.acceptanceReported)) {
             removeEntry(repeat.request.requestId());
             listener.onCancelRepeatAbandoned(repeat.request);
@@ -432,7 +473,9 @@ final class PendingRequests {
     private @Nullable Entry findAnsweredEntry(
             Long2ObjectHashMap<Entry> entries, long requestId, ExecutionReportDecoder report) {
         Entry entry = entries.get(requestId);
-        return entry != null && ReportMatcher.answersRequest(report, entry.request, site) ? entry : null;
+        return entry != null && !entry.isAwaitingStart() && ReportMatcher.answersRequest(report, entry.request, site)
+                ? entry
+                : null;
     }
 
     private void recordStreamedReport(long requestId, ExecutionReportDecoder report) {
@@ -615,6 +658,10 @@ final class PendingRequests {
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
         }
+        entry.started |= !nodeChecksRequestIds;
+        if (entry.isAwaitingStart()) {
+            encoder.encodeNewRequestId(entry.request.requestId(), writer);
+        }
         encoder.encodeRequest(entry.request, ageMillis, cursors, writer);
         entry.inFlight = true;
         entry.repeatStarted = false;
@@ -628,20 +675,13 @@ final class PendingRequests {
             uncertainRequests.addRequest(entry.request);
         }
         if (entry.uncertain || entry.inFlight) {
-            reportUnknownOutcome(entry.request, reason, detail);
+            refusals.reportUnknownOutcome(entry.request, reason, detail);
         } else {
+            if (entry.hasNewId) {
+                unsentIds.addId(entry.request.requestId());
+            }
             rejectCopy(entry.request, getSubmissionNanos(entry), reason, detail);
         }
-    }
-
-    private void reportUnknownOutcome(Request request, Reason reason, String detail) {
-        resendDetector.addId(request.requestId());
-        listener.onRejected(
-                request,
-                Reason.OUTCOME_UNKNOWN,
-                reason == Reason.OUTCOME_UNKNOWN
-                        ? detail
-                        : "the request may have been executed (" + reason + ": " + detail + ")");
     }
 
     /** Returns a sorted copy, so that a listener may add requests while the caller iterates. */
@@ -650,13 +690,5 @@ final class PendingRequests {
                 .filter(filter)
                 .sorted(Comparator.comparingLong(entry -> entry.request.requestId()))
                 .toList();
-    }
-
-    /**
-     * Returns whether {@code reason} depends only on the request, so that no earlier copy can have been accepted. A price or a
-     * quantity can be invalid under a rule that an operator has set since.
-     */
-    private static boolean appliesToEveryCopy(Reason reason) {
-        return reason == Reason.MALFORMED_MESSAGE || reason == Reason.INVALID_ARGUMENT;
     }
 }

@@ -11,16 +11,22 @@ import dev.mulberry.protocol.CancelEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.NewRequestIdEncoder;
 import dev.mulberry.protocol.OrderEncoder;
 import dev.mulberry.protocol.PostEncoder;
 import dev.mulberry.protocol.Protocol;
 
 /** Writes requests as frames, each with the session's current cursor for its shard. */
 final class RequestEncoder {
+    private final NewRequestIdEncoder newRequestIdEncoder = new NewRequestIdEncoder();
     private final PostEncoder postEncoder = new PostEncoder();
     private final AmendEncoder amendEncoder = new AmendEncoder();
     private final OrderEncoder orderEncoder = new OrderEncoder();
     private final CancelEncoder cancelEncoder = new CancelEncoder();
+
+    void encodeNewRequestId(long requestId, FrameWriter writer) {
+        writer.endFrame(writer.beginFrame(newRequestIdEncoder).requestId(requestId));
+    }
 
     /** @param ageMillis the time since a mass cancel was first accepted, or 0 */
     void encodeRequest(Request request, long ageMillis, Cursors cursors, FrameWriter writer) {

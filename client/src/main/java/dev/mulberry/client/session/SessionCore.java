@@ -23,7 +23,9 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QueryRejectedDecoder;
 import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestIdStatusDecoder;
 import dev.mulberry.protocol.RequestRejectedDecoder;
+import dev.mulberry.protocol.RequestStartedDecoder;
 import dev.mulberry.protocol.RequestStatusDecoder;
 import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
@@ -85,7 +87,7 @@ public final class SessionCore {
         this.random = random;
         options.getResumeToken().requireCoverage(getShardMask());
         this.cursors = options.getResumeToken().createCursors();
-        this.requests = new PendingRequests(cursors, codecs.requests, options, listener, nanoClock);
+        this.requests = new PendingRequests(cursors, codecs.requests, options, listener, this::sendQuery, nanoClock);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
         this.cancelRelay = new CancelRelay(
                 options.getCancelRelayDelay(),
@@ -120,6 +122,16 @@ public final class SessionCore {
     /** States that ids from the wall clock in microseconds, up to {@code requestId}, were generated before this session. */
     public void setStartClockId(long requestId) {
         requests.setStartClockId(requestId);
+    }
+
+    /** Sets the ids that are known to be new. Any other id may be that of a resend. */
+    public void setUnsentIds(UnsentIds unsentIds) {
+        requests.setUnsentIds(unsentIds);
+    }
+
+    /** Returns whether the node has yet to start the request, so that a report with its id answers another process. */
+    public boolean isAwaitingStart(long requestId) {
+        return requests.isAwaitingStart(requestId);
     }
 
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
@@ -298,6 +310,7 @@ public final class SessionCore {
 
     private final class LinkHandler implements SiteLinks.Handler {
         private final RequestRejectedDecoder requestRejected = new RequestRejectedDecoder();
+        private final RequestStartedDecoder requestStarted = new RequestStartedDecoder();
 
         @Override
         public void onActivated(LogonDetails newLogon, GatewayLink link) {
@@ -320,7 +333,7 @@ public final class SessionCore {
             }
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
             streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
-            requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
+            requests.onConnected(writer, newLogon, subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
         }
@@ -365,6 +378,8 @@ public final class SessionCore {
         public void onFrame(Frame frame) {
             switch (frame.getTemplateId()) {
                 case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));
+                case RequestStartedDecoder.TEMPLATE_ID ->
+                    requests.onRequestStarted(frame.decode(requestStarted).requestId());
                 case ConfirmationDecoder.TEMPLATE_ID -> reports.onConfirmation(frame);
                 case StreamPositionsDecoder.TEMPLATE_ID -> {
                     reports.onStreamPositions(frame);
@@ -396,6 +411,7 @@ public final class SessionCore {
                         InstrumentListDecoder.TEMPLATE_ID,
                         OperatorResponseDecoder.TEMPLATE_ID,
                         QuotaDecoder.TEMPLATE_ID,
+                        RequestIdStatusDecoder.TEMPLATE_ID,
                         RequestStatusDecoder.TEMPLATE_ID,
                         ShardLeadersDecoder.TEMPLATE_ID ->
                     queries.onAnswer(frame, Objects.requireNonNull(links.getWriter()), nanoClock.getAsLong());

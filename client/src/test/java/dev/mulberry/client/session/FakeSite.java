@@ -20,11 +20,16 @@ import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestIdQueryDecoder;
+import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestRejectedEncoder;
+import dev.mulberry.protocol.RequestStartedEncoder;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
@@ -32,15 +37,17 @@ import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** A scripted site. Its nodes answer logons and heartbeats; a test sends everything else. */
+/** A scripted site. Its nodes answer logons, heartbeats and the messages about request ids; a test sends everything else. */
 final class FakeSite implements Connector {
     enum NodeState {
         RUNNING,
@@ -61,6 +68,9 @@ final class FakeSite implements Connector {
     int site;
     int nodeCount = nodeStates.length;
     boolean startsStreams = true;
+
+    /** The requests that {@code RequestIdQuery} finds. */
+    final Set<Long> loggedIds = new HashSet<>();
 
     FakeSite(int site) {
         this.site = site;
@@ -250,6 +260,18 @@ final class FakeSite implements Connector {
                     withdrawnIds.add(frame.decode(new WithdrawRequestDecoder()).targetRequestId());
                 case LimitReportsDecoder.TEMPLATE_ID ->
                     reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
+                case NewRequestIdDecoder.TEMPLATE_ID -> {
+                    long requestId = frame.decode(new NewRequestIdDecoder()).requestId();
+                    sendMessage(new RequestStartedEncoder(), started -> started.requestId(requestId));
+                }
+                case RequestIdQueryDecoder.TEMPLATE_ID -> {
+                    RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
+                    sendMessage(
+                            new RequestIdStatusEncoder(),
+                            status -> status.queryId(query.queryId())
+                                    .mayHaveRun(Protocol.encodeBoolean(loggedIds.contains(query.requestId())))
+                                    .highestRequestId(loggedIds.stream().reduce(0L, Math::max)));
+                }
                 case BookQueryDecoder.TEMPLATE_ID ->
                     lastQueryId = frame.decode(new BookQueryDecoder()).queryId();
                 case HistoryQueryDecoder.TEMPLATE_ID ->

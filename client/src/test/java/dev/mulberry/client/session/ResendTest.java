@@ -6,8 +6,11 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestIdQueryDecoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,9 +83,21 @@ class ResendTest extends SessionFixture {
         assertEvents("closed", "OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1", "RATE_LIMIT 2");
     }
 
-    @ExpectedToFail("nothing tells a session without a token that a counter id was sent before")
     @Test
     void aRefusedResendOfACounterIdFromASessionWithoutATokenIsUnknown() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        site.loggedIds.add(1L);
+        core.close();
+        startSession(OPTIONS);
+        sendAndRefuseOrder(1);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 1");
+    }
+
+    @ExpectedToFail("the shard cannot know of a copy that has yet to reach it")
+    @Test
+    void aRefusedResendOfACounterIdWhoseFirstCopyIsStillInTransitIsUnknown() {
         startSession(OPTIONS);
         sendOrder(1);
         core.close();
@@ -90,6 +105,54 @@ class ResendTest extends SessionFixture {
         sendAndRefuseOrder(1);
 
         assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 1");
+    }
+
+    @ExpectedToFail("after a lost connection, the session cannot tell whose copy of the id has run")
+    @Test
+    void anEqualOrderOfAnotherProcessWithTheSameNewIdIsNoOutcomeAfterAFailover() {
+        generateIds(1);
+        startSession(OPTIONS);
+        site.getActive().inputStalled = true;
+        sendOrder(1);
+        killActiveNode();
+        site.getActive().sendFill(1, 1);
+        advanceMillis(31_000);
+
+        assertThat(events).containsAnyOf("REQUEST_ID_REUSED 1", "OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void aCounterIdThatTimesOutOrClosesUnsentIsUnknown() {
+        startSession(SHORT_TIMEOUT);
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        advanceMillis(10);
+        sendOrder(1);
+        advanceMillis(1_200);
+        core.close();
+        sendOrder(2);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 2");
+    }
+
+    @Test
+    void refusalsBelowTheHighestIdOfTheAccountAreVerifiedOneByOne() {
+        site.loggedIds.addAll(List.of(2L, 1_000_000L));
+        startSession(OPTIONS);
+        LongStream.rangeClosed(1, 3).forEach(this::sendOrder);
+        LongStream.rangeClosed(1, 3).forEach(id -> site.getActive().sendRejection(id, Reason.RATE_LIMIT));
+        advanceMillis(5);
+
+        assertEvents("RATE_LIMIT 1", "OUTCOME_UNKNOWN 2", "RATE_LIMIT 3");
+    }
+
+    @Test
+    void refusalsOfARisingCounterShareOneQuery() {
+        site.loggedIds.add(10L);
+        startSession(OPTIONS);
+        LongStream.rangeClosed(11, 13).forEach(this::sendAndRefuseOrder);
+
+        assertEvents("RATE_LIMIT 11", "RATE_LIMIT 12", "RATE_LIMIT 13");
+        assertThat(site.getActive().templateIds).containsOnlyOnce(RequestIdQueryDecoder.TEMPLATE_ID);
     }
 
     @ParameterizedTest

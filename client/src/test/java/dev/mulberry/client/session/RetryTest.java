@@ -23,6 +23,7 @@ class RetryTest extends SessionFixture {
 
     @Test
     void aRejectionOfTheOnlyCopyIsFinal() {
+        generateIds(1);
         sendOrder(1);
         site.getActive().sendRejection(1, Reason.OVERLOADED);
 
@@ -52,6 +53,7 @@ class RetryTest extends SessionFixture {
 
     @Test
     void aTimeoutSaysWhetherTheRequestWasEverSent() {
+        generateIds(1, 2);
         sendOrder(1);
         Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
         advanceMillis(5);
@@ -167,6 +169,7 @@ class RetryTest extends SessionFixture {
 
     @Test
     void aCancelOfAnInstrumentThatTheNodeLacksIsRetriedUntilTheRequestTimeout() {
+        generateIds(2);
         sendRequest(new Cancel(2, BOND, 1));
         site.getActive().sendRejection(2, Reason.UNKNOWN_INSTRUMENT);
         advanceMillis(1_000);

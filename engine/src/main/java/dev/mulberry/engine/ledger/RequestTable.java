@@ -130,6 +130,11 @@ public final class RequestTable {
         return status != Status.NEW && status != Status.CANCELLED;
     }
 
+    /** Returns an id above which {@link #mayHaveRun} is false for the account. */
+    public long getHighestId(int accountId) {
+        return Math.max(accounts.get(accountId, HIGHEST_ID), accounts.get(accountId, HIGHEST_EVICTED_ID));
+    }
+
     public Status getStatus(int accountId, long requestId, int instrumentId, long argumentHash) {
         long value = findValue(accountId, requestId, instrumentId);
         if (value == RecentTable.ABSENT) {

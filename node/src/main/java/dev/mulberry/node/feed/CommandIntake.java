@@ -27,10 +27,13 @@ final class CommandIntake {
     private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
+    private final LongArrayQueue newIdFlags = new LongArrayQueue();
+    private final UnannouncedRequests unannouncedRequests = new UnannouncedRequests();
 
     private final Shard shard;
     private final DiskReserveGuard diskReserve;
     private final MemoryGuard memoryGuard;
+    private boolean currentCommandStarted;
 
     CommandIntake(Shard shard) {
         this.shard = shard;
@@ -63,6 +66,7 @@ final class CommandIntake {
             senders.add(sender);
             accountIds.addLong(command.accountId());
             requestIds.addLong(command.requestId());
+            newIdFlags.addLong(command.hasNewId());
             shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
         }
     }
@@ -75,6 +79,31 @@ final class CommandIntake {
     /** Returns whether an outcome is that of a gateway's command, and not of a deferred cancel that runs before it. */
     boolean isApplying(int accountId, long requestId) {
         return hasCurrentSender() && accountIds.peekLong() == accountId && requestIds.peekLong() == requestId;
+    }
+
+    /** Call before each local event is sent, so that a gateway can tell the events of its command from another's with the same id. */
+    void onAnswer(int accountId, long requestId) {
+        if (currentCommandStarted || !isApplying(accountId, requestId)) {
+            return;
+        }
+        currentCommandStarted = true;
+        if (hasNewId()) {
+            getCurrentSender().addStart(getCurrentCommandNumber());
+        } else {
+            unannouncedRequests.addRequest(accountId, requestId);
+        }
+    }
+
+    /** Answers the current command, which equals a request that ran. If both had a new id, two processes have generated it. */
+    void answerDuplicate(int accountId, long requestId, long firstEventIndex) {
+        if (hasNewId()) {
+            if (!unannouncedRequests.containsRequest(accountId, requestId)) {
+                getCurrentSender().addRefusal(getCurrentCommandNumber(), Reason.REQUEST_ID_REUSED);
+                return;
+            }
+            onAnswer(accountId, requestId);
+        }
+        getCurrentSender().addDuplicate(getCurrentCommandNumber(), firstEventIndex);
     }
 
     Subscription getCurrentSender() {
@@ -90,6 +119,8 @@ final class CommandIntake {
             senders.remove().onCommandApplied(commandNumbers.peekLong());
             accountIds.pollLong();
             requestIds.pollLong();
+            newIdFlags.pollLong();
+            currentCommandStarted = false;
         }
         commandNumbers.pollLong();
     }
@@ -99,6 +130,12 @@ final class CommandIntake {
         senders.clear();
         accountIds.clear();
         requestIds.clear();
+        newIdFlags.clear();
+        currentCommandStarted = false;
+    }
+
+    private boolean hasNewId() {
+        return newIdFlags.peekLong() == 1;
     }
 
     private boolean hasCurrentSender() {

@@ -17,6 +17,8 @@ import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
+import dev.mulberry.protocol.RequestIdQueryDecoder;
+import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ final class QueryServer {
         DirectBuffer copy = BatchReader.copyBytes(frameBytes, 0, frameBytes.capacity());
         new FrameReader().read(copy, 0, copy.capacity(), frame -> {
             boolean readsEngine = frame.getTemplateId() == BookQueryDecoder.TEMPLATE_ID
+                    || frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == QuotaQueryDecoder.TEMPLATE_ID;
             QueryStep step = new QueryStep(
                     shard,
@@ -89,6 +92,10 @@ final class QueryServer {
                 int startRow = MessageBounds.checkField(
                         "continuation", step.continuation().get(0), 0, Integer.MAX_VALUE - 1);
                 queueRead(step, ROWS_PER_QUOTA_STEP, () -> sendQuota(step, query, startRow));
+            }
+            case RequestIdQueryDecoder.TEMPLATE_ID -> {
+                RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
+                queueRead(step, ROWS_PER_LOOKUP, () -> sendRequestIdStatus(step, query));
             }
             case RequestStatusQueryDecoder.TEMPLATE_ID ->
                 queueRead(
@@ -127,6 +134,17 @@ final class QueryServer {
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         step.queue().addStep(step.key(), step.accountId(), () -> reads.addJob(step.accountId(), job), nowNanos);
         reads.poll(nowNanos);
+    }
+
+    private void sendRequestIdStatus(QueryStep step, RequestIdQueryDecoder query) {
+        ShardEngine engine = shard.getEngine();
+        boolean mayHaveRun = engine.mayHaveRun(step.accountId(), query.requestId(), query.instrumentId());
+        FrameWriter frames = new FrameWriter();
+        frames.endFrame(frames.beginFrame(new RequestIdStatusEncoder())
+                .queryId(query.queryId())
+                .mayHaveRun(Protocol.encodeBoolean(mayHaveRun))
+                .highestRequestId(engine.getHighestRequestId(step.accountId())));
+        step.sendLast(frames);
     }
 
     private void sendBook(QueryStep step, BookQueryDecoder query) {

@@ -10,6 +10,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestStartedEncoder;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -76,6 +77,7 @@ final class CommandQueue {
 
     private final OverdueCancels overdueCancels = new OverdueCancels();
     private final CommandEncoder encoder = new CommandEncoder();
+    private final RequestStartedEncoder startedEncoder = new RequestStartedEncoder();
     private final GatewayContext context;
     private final int shardId;
     private final CommandPool pool;
@@ -157,6 +159,7 @@ final class CommandQueue {
                     .requestId(command.requestId)
                     .instrumentId(command.instrumentId)
                     .repeatOnly(BatchWriter.encodeFlag(command.ruleRejection != null))
+                    .hasNewId(BatchWriter.encodeFlag(command.hasNewId))
                     .putCommand(command.bytes, 0, command.length));
             command.retransmitted = command.transmitted;
             command.transmitted = true;
@@ -197,6 +200,31 @@ final class CommandQueue {
                 rejection = command.ruleRejection;
             }
             context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection));
+        }
+    }
+
+    /** Call when a leader answers again, before its reports. Earlier output would make a cut-off node look alive to the client. */
+    void reportRequeuedStarts() {
+        for (PendingCommand command : unsent) {
+            if (command.transmitted) {
+                reportStart(command);
+            }
+        }
+    }
+
+    void onStarted(long commandNumber) {
+        PendingCommand command = findInFlight(commandNumber);
+        if (command != null) {
+            reportStart(command);
+        }
+    }
+
+    /** Tells a client that announced the id of {@code command} that it has run or may have, and so is no longer new. */
+    private void reportStart(PendingCommand command) {
+        if (command.hasNewId) {
+            command.hasNewId = false;
+            FrameWriter output = command.getSession().getOutput();
+            output.endFrame(output.beginFrame(startedEncoder).requestId(command.requestId));
         }
     }
 
@@ -411,7 +439,8 @@ final class CommandQueue {
     private static String describeShardRefusal(Reason reason) {
         return switch (reason) {
             case OUTCOME_UNKNOWN -> "requestId is older than the requests that the shard remembers; query its status";
-            case REQUEST_ID_REUSED -> "requestId was already used on this instrument with other arguments";
+            case REQUEST_ID_REUSED ->
+                "requestId was already used on this instrument, with other arguments or by another process";
             case OVERLOADED -> "the shard is at its capacity and takes only cancels";
             case DISK_FULL -> "the disk of the shard's leader is nearly full, and it takes only cancels";
             case CLOCK_UNSYNCHRONIZED -> "the clock of the shard's leader failed its check, and it takes only cancels";

@@ -43,6 +43,9 @@ final class PendingCommand {
     int instrumentId;
     boolean cancel;
 
+    /** Whether the client sent {@code NewRequestId} for it, and awaits {@code RequestStarted}. */
+    boolean hasNewId;
+
     /** The target of a cancel that is accepted once it is applied, or {@link #NO_TARGET}. */
     long cancelTargetId;
 

@@ -22,6 +22,7 @@ import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.ShardLeadersEncoder;
 import dev.mulberry.protocol.ShardLeadersQueryDecoder;
@@ -92,6 +93,14 @@ final class QueryHandler {
                 : RequestValidator.checkRequestId("requestId", query.requestId());
         new Call(session, query, query.queryId(), Cursor.of(query::cursor))
                 .routeByInstrument(query.instrumentId(), rejection);
+    }
+
+    void onRequestIdQuery(Session session, Frame frame) {
+        RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
+        Rejection rejection = session.isOperator()
+                ? new Rejection(Reason.NOT_PERMITTED, "an operator has no requests")
+                : RequestValidator.checkRequestId("requestId", query.requestId());
+        new Call(session, query, query.queryId(), new Cursor()).routeByInstrument(query.instrumentId(), rejection);
     }
 
     void onQuotaQuery(Session session, Frame frame) {

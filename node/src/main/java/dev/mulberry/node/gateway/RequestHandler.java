@@ -11,6 +11,7 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Protocol;
@@ -39,6 +40,7 @@ final class RequestHandler {
     private static final Rejection RATE_LIMIT =
             new Rejection(Reason.RATE_LIMIT, "the account has exceeded its limit of requests per second");
 
+    private final NewRequestIdDecoder newRequestId = new NewRequestIdDecoder();
     private final PostDecoder post = new PostDecoder();
     private final AmendDecoder amend = new AmendDecoder();
     private final OrderDecoder order = new OrderDecoder();
@@ -58,6 +60,10 @@ final class RequestHandler {
         this.context = context;
         this.channels = channels;
         requestCounter = context.getCounter("gateway_requests");
+    }
+
+    void onNewRequestId(Session session, Frame frame) {
+        session.setNewRequestId(frame.decode(newRequestId).requestId());
     }
 
     void onPost(Session session, Frame frame) {
@@ -250,6 +256,7 @@ final class RequestHandler {
     }
 
     private void checkRulesAndRoute(int shardId, PendingCommand command, long price, long quantity) {
+        command.hasNewId = command.getSession().takeNewRequestId() == command.requestId;
         command.ruleRejection = selectFirst(
                 RequestValidator.checkQuantityLimit(command.getSession().getAccount(), quantity),
                 InstrumentValidator.checkTerms(

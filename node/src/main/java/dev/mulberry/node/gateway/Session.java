@@ -82,6 +82,7 @@ final class Session {
     private int reportAccountId;
     private int disconnectTimeoutMillis;
     private int pendingCommandCount;
+    private long newRequestId;
     private long positionsDeadlineNanos = Loop.NO_DEADLINE;
 
     Session(GatewayContext context, ClientConnection connection) {
@@ -228,6 +229,17 @@ final class Session {
 
     int getDisconnectTimeoutMillis() {
         return disconnectTimeoutMillis;
+    }
+
+    void setNewRequestId(long requestId) {
+        newRequestId = requestId;
+    }
+
+    /** Returns the id that {@code NewRequestId} has announced since the previous call, or 0. */
+    long takeNewRequestId() {
+        long requestId = newRequestId;
+        newRequestId = 0;
+        return requestId;
     }
 
     SessionMassCancels getMassCancels() {

@@ -8,6 +8,7 @@ import dev.mulberry.node.feed.codec.CancelDeferredDecoder;
 import dev.mulberry.node.feed.codec.ClosedLogDecoder;
 import dev.mulberry.node.feed.codec.CommandDuplicateDecoder;
 import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
+import dev.mulberry.node.feed.codec.CommandStartedDecoder;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
 import dev.mulberry.node.feed.codec.PresenceEncoder;
@@ -42,6 +43,7 @@ final class ShardChannel {
     private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
     private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
     private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
+    private final CommandStartedDecoder startedDecoder = new CommandStartedDecoder();
     private final ShardProgress progress;
     private final GatewayContext context;
     private final int shardId;
@@ -161,7 +163,7 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
-
+            commands.reportRequeuedStarts();
             context.getSubscribedSessions().forEach(this::writePresence);
         }
         boolean hasResumed = reports.getReplays().isIdle();
@@ -242,6 +244,8 @@ final class ShardChannel {
                         reader.decode(refusedDecoder).commandNumber(),
                         Reason.get(refusedDecoder.reason()),
                         refusedDecoder.accountAtLimit() != 0);
+            case CommandStartedDecoder.TEMPLATE_ID ->
+                commands.onStarted(reader.decode(startedDecoder).commandNumber());
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
                 CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
                 commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);

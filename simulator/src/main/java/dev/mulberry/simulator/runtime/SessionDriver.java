@@ -10,6 +10,7 @@ import dev.mulberry.client.session.SessionCodecs;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.node.runtime.NodeId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -24,6 +25,7 @@ public final class SessionDriver {
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final SessionCore session;
+    private final UnsentIds unsentIds = new UnsentIds();
     private long nextPollNanos = Long.MAX_VALUE;
     private boolean isReading = true;
 
@@ -47,7 +49,14 @@ public final class SessionDriver {
                 new SessionCodecs(),
                 scheduler::getNowNanos,
                 scheduler.getRandom());
+        session.setUnsentIds(unsentIds);
         requestPoll();
+    }
+
+    /** Sends {@code request} as if {@code nextRequestId} had generated its id. */
+    public void sendNewRequest(Request request) {
+        unsentIds.addId(request.requestId());
+        sendRequest(request);
     }
 
     public void sendRequest(Request request) {

@@ -97,7 +97,7 @@ public final class SimulatedClient {
     /** Sends the request that {@code requestFactory} builds from the next request id. */
     public <R extends Request> TrackedRequest<R> send(LongFunction<R> requestFactory) {
         TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
-        getDriver().sendRequest(tracked.getRequest());
+        getDriver().sendNewRequest(tracked.getRequest());
         lastRequest = tracked;
         store.addRequest(tracked);
         return tracked;
