@@ -41,6 +41,7 @@ import picocli.CommandLine.Option;
         description = "Trades on three sites under faults, and checks what the clients saw against docs/guarantees.md."
                 + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
+    private static final int MIN_STALLED_REQUESTS_PER_SECOND = 100;
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -250,7 +251,8 @@ public final class AuditCommand implements Callable<Integer> {
             run.getRecorder().startDisconnectCycle(duration);
         }
         if (features.contains(Feature.STALLS)) {
-            run.getRecorder().startStalledSessions((double) requestsPerSecond / accountCount, duration);
+            double ratePerAccount = (double) requestsPerSecond / accountCount;
+            run.getRecorder().startStalledSessions(Math.max(MIN_STALLED_REQUESTS_PER_SECOND, ratePerAccount), duration);
         }
         if (features.contains(Feature.INSTRUMENTS)) {
             run.startInstrumentLoad(duration);

@@ -1,6 +1,7 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.HistoryEvent;
+import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <ul>
  *   <li>A mass cancel or a cancel-on-disconnect stops its targets at once, and another cancel or a fill can end one of them first.
- *   <li>In a run that starts on 0.4.0, another site's cancel that overtakes its log takes effect without an event.
+ *   <li>Until an upgrade from 0.4.0 has ended, another site's cancel that overtakes its log takes effect without an event.
  * </ul>
  */
 final class CancelTimes {
@@ -30,12 +31,13 @@ final class CancelTimes {
     private final Map<ScopeAtSite, Queue<HistoryEvent>> uncoveredPostings = new HashMap<>();
     private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
 
-    CancelTimes(int site, List<HistoryEvent> history, boolean hasUpgrade) {
+    CancelTimes(int site, List<HistoryEvent> history, Incidents incidents) {
         for (HistoryEvent event : history) {
             int origin = event.eventId().origin();
             switch (event.type()) {
                 case "CANCEL_PENDING", "CANCELLED" -> {
-                    long leadNanos = hasUpgrade && origin != site ? MAX_LEAD_NANOS : 0;
+                    boolean isInUpgrade = incidents.precedesUpgradeEnd(event.timestamp() - MAX_LEAD_NANOS);
+                    long leadNanos = isInUpgrade && origin != site ? MAX_LEAD_NANOS : 0;
                     recordCancel(PostingId.ofTarget(event), event.timestamp() - leadNanos);
                 }
                 case "IMPORTED" -> lastImportsBySite.put(origin, event);

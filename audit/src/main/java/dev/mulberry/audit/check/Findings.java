@@ -128,8 +128,7 @@ public final class Findings {
 
     private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages) {
         List<HistoryEvent> history = shard.history();
-        CancelTimes cancelTimes =
-                new CancelTimes(site, history, !shard.incidents().upgrades().isEmpty());
+        CancelTimes cancelTimes = new CancelTimes(site, history, shard.incidents());
         SiteReplay.replayHistory(
                 history,
                 site,

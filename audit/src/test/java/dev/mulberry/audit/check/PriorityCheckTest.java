@@ -32,11 +32,18 @@ class PriorityCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"900, true, false, true", "1100, true, false, false", "0, true, true, false", "0, false, false, false"})
+    @CsvSource({
+        "900, 5000, false, true",
+        "1100, 5000, false, false",
+        "0, 5000, true, false",
+        "0, , false, false",
+        "900, -5000, false, false"
+    })
     void acceptsPassingOverPostingBeforeRemoteCancelOnlyBrieflyPermanentlyAndInAnUpgrade(
-            long delayMillis, boolean hasUpgrade, boolean filledLater, boolean valid) {
-        if (hasUpgrade) {
-            builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
+            long delayMillis, Long upgradeEndMillis, boolean filledLater, boolean valid) {
+        if (upgradeEndMillis != null) {
+            long endNanos = builder.nowNanos + TimeUnit.MILLISECONDS.toNanos(upgradeEndMillis);
+            builder.incidents.upgrades().add(new Incidents.Upgrade(endNanos));
         }
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
