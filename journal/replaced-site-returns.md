@@ -10,10 +10,13 @@ asked only its own site for the incarnation.
 incarnation is refused, and logs its own retirement. An empty disk waits up to 1 s for another site's hello, and adopts no older
 incarnation. Release 0.5.0 rejects a longer hello, so ALPN selects it.
 
-**Limits.** A returning site that runs 0.5.0 gets the short hello, and is not told. An empty disk that hears only retired disks
-and no other site still adopts their identity, because it cannot tell them from a current site that is cut off. It is refused and
-named once a link returns.
+**Limits.** A returning site that runs 0.5.0 gets the short hello, and is not told.
+
+**An empty disk in a cut-off site** still adopted the identity of retired disks after that second. We first held that unavoidable, because
+waiting for another site would keep a cut-off site from replacing a disk. But the peers know the difference: those of a running site have heard from another site since
+they started, and their hello says so. Peers that were started on retired disks during the cut have not. The empty disk now waits unless
+it or a peer has. Peers that have run since before their retirement, without any contact, are simply a cut-off site, and the disk joins them and stops with them.
 
 **Tests.** `ReplacedHostScenarioTest` and `DuplicateProcessTest`.
 
-**Cost.** Transport version 4, and up to 1 s for an empty disk in a site that is cut off.
+**Cost.** Transport version 4, and up to 1 s for an empty disk in a site that is cut off. If all of its peers have restarted during the cut, it waits for a link.

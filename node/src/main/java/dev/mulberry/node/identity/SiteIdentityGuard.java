@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * SiteIdentity}. A node on a foreign data directory is thus isolated, never completes Raft's recovery, and serves nobody.
  *
  * <p>A node with an incomplete identity has no replicated data yet. It adopts, once and durably, the identity of the
- * newest incarnation among its peers, unless another site reports a later one. Thread-safe.
+ * newest incarnation among its peers, unless another site reports a later one. It adopts none while neither it nor a peer has
+ * heard from another site since its start, because the peers may have started on retired disks. Thread-safe.
  */
 public final class SiteIdentityGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityGuard.class);
@@ -32,6 +33,7 @@ public final class SiteIdentityGuard {
     private volatile SiteIdentity identity;
     private volatile List<String> problems = List.of();
     private volatile int reportedIncarnation = PeerIdentity.UNKNOWN_INCARNATION;
+    private boolean hasMetOtherSite;
     private boolean hasOtherSiteReported;
     private long surveyDeadlineNanos;
 
@@ -55,13 +57,17 @@ public final class SiteIdentityGuard {
 
     /** Returns the highest incarnation of this site that another site has reported, directly or through a peer. */
     int getReportedIncarnation() {
-        return reportedIncarnation;
+        // A site on release 0.5.0 reports the incarnation only in its answers to the rollback check.
+        return node.getRollbackCheckedShardMask() == 0
+                ? reportedIncarnation
+                : Math.max(reportedIncarnation, identity.incarnation());
     }
 
     /** Returns whether {@code peerId} belongs to the same creation of this site. Blocks while an adopted identity is written. */
     synchronized boolean admitPeer(int peerId, PeerIdentity peer) throws IOException {
         recordIncarnation(peer);
         if (NodeId.getSite(peerId) != node.getSite()) {
+            hasMetOtherSite = true;
             hasOtherSiteReported |= peer.receiverIncarnation() != PeerIdentity.UNKNOWN_INCARNATION;
             return false;
         }
@@ -107,7 +113,7 @@ public final class SiteIdentityGuard {
                 .filter(candidate -> !candidate.isReplacedBy(reportedIncarnation, /* replacementSeen= */ false))
                 .distinct()
                 .toList();
-        if (candidates.size() == 1) {
+        if (candidates.size() == 1 && !needsOtherSite()) {
             SiteIdentityFile.writeIdentity(fileSystem, candidates.getFirst());
             node.setSiteIncarnation(incarnation);
             identity = candidates.getFirst();
@@ -119,7 +125,18 @@ public final class SiteIdentityGuard {
         }
     }
 
+    private boolean needsOtherSite() {
+        return identity.equals(SiteIdentity.UNKNOWN)
+                && node.getTopology().getSiteCount() > 1
+                && !hasMetOtherSite
+                && reportedIncarnation == PeerIdentity.UNKNOWN_INCARNATION;
+    }
+
     private List<String> findProblems() {
+        if (needsOtherSite()) {
+            return List.of(
+                    "its data directory is empty, and it joins no group until another site shows that its peers' directories are not a retired site's. Restore a link to another site.");
+        }
         if (node.isSiteReplaced()) {
             return List.of(identity.describeReplacement(reportedIncarnation));
         }

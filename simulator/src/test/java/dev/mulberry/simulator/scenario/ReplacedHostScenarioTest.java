@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes have one node name, or a replaced site is still running. */
 class ReplacedHostScenarioTest extends Scenario {
@@ -102,9 +101,19 @@ class ReplacedHostScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail
     void emptyDiskAmongRetiredDisksAdoptsNoIdentityWhileItsSiteIsCutOff() {
         verifyEmptyDiskAdoptsNoIdentity(/* isSiteCutOff= */ true);
+    }
+
+    @Test
+    void emptyDiskJoinsARunningSiteThatIsCutOff() {
+        startCluster();
+        dropMessages(Links.around("c"));
+
+        restartOnDisk(getNode("c3"), new MemoryFileSystem());
+        runForMillis(4000);
+
+        assertThat(getNode("c3").getNode().isReady()).isTrue();
     }
 
     private void assertHaltIsRefused(String site) {
