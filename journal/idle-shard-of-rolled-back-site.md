@@ -8,13 +8,8 @@ filled. On the current disks, that shard was then the rolled-back one.
 **Fix.** A restarted shard logs events only once every shard of its site has passed (`SiteRollbackCheck`). A verdict stands until
 the next answer.
 
-**Not fixable.** If no lost event had reached another site, every disk in the cluster is exactly as after a power loss at the time
-of the backup. Only refusing every restart of a whole site would catch that.
+Two more gaps of the check have their own files: [lost events that reached no other site](undetected-site-rollback.md), and [a cut link](restart-during-link-cut.md).
 
-**Open.** The check needs a direct link to both other sites, which a second tester showed. The third site's own view is no
-substitute: the other may hold events that it lacks. Relaying the answer needs a new message between sites, which was not
-attempted.
-
-**Test.** `SiteRollbackScenarioTest`, in which the last two cases are expected to fail.
+**Test.** `SiteRollbackScenarioTest`.
 
 **Cost.** After a restart of a whole site, one shard without a leader keeps all others from filling. They accept cancels.

@@ -231,7 +231,7 @@ final class ChangeExchange {
             }
             if (site == node.getSite()) {
                 state.applyChange(change);
-            } else if (!group.proposeChange(change)) {
+            } else if (!importChange(change)) {
                 return;
             }
             source.cursor = source.cursor.withChange(change);
@@ -240,6 +240,11 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos;
             fetchIfBehind(site, nowNanos);
         }
+    }
+
+    /** Returns whether later changes may follow. A start of this site is skipped: if the log lacks it, that is the evidence of a rollback. */
+    private boolean importChange(Change change) {
+        return StartCounts.isStartOf(change, state.getOwnInstallationId()) || group.proposeChange(change);
     }
 
     long poll(long nowNanos) {

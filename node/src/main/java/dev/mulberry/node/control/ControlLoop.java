@@ -95,6 +95,7 @@ public final class ControlLoop implements Loop {
         RetirementCoordinator retirements = new RetirementCoordinator(node, loop, this, state, writer, status);
         retirements.registerCommands(server);
         addService(retirements);
+        addService(new SiteStartRecorder(node, loop, this, group, state, exchange, writer));
     }
 
     public void addService(LoopService service) {

@@ -5,11 +5,12 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.PeriodicService;
+import dev.mulberry.node.runtime.SiteStartState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects from the site's nodes which shards have passed their rollback check. A shard that was idle since a backup
+ * Collects from the site's nodes which shards have passed their rollback check, and the {@link SiteStartState}. A shard that was idle since a backup
  * passes on that backup. If it then logged an event, neither the backup nor the current disks would hold the site's logs.
  *
  * <p>The results are kept in memory, so a restart of the whole site discards them. Confined to the control loop.
@@ -18,6 +19,8 @@ public final class SiteRollbackCheck implements PeriodicService {
     private static final String CHECKED_SHARDS_COMMAND = "rollback.checked_shards";
     private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+    record Progress(long checkedShardMask, SiteStartState startState) {}
 
     private final NodeContext node;
     private final LoopContext loop;
@@ -32,12 +35,13 @@ public final class SiteRollbackCheck implements PeriodicService {
         control.registerCommand(
                 CHECKED_SHARDS_COMMAND,
                 Scope.NODE,
-                _ -> CompletableFuture.completedFuture(node.getRollbackCheckedShardMask()));
+                _ -> CompletableFuture.completedFuture(
+                        new Progress(node.getRollbackCheckedShardMask(), node.getSiteStartState())));
     }
 
     @Override
     public long poll() {
-        if (node.getTopology().getSiteCount() == 1 || node.haveAllShardsPassedRollbackCheck()) {
+        if (node.getTopology().getSiteCount() == 1 || node.getSiteStartState() == SiteStartState.RECORDED) {
             return Loop.NO_DEADLINE;
         }
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
@@ -45,9 +49,14 @@ public final class SiteRollbackCheck implements PeriodicService {
             nextSurveyNanos = nowNanos + SURVEY_INTERVAL.toNanos();
             for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
                 var _ = control.callNode(nodeId, CALL_TIMEOUT, CHECKED_SHARDS_COMMAND)
-                        .thenAccept(mask -> node.addRollbackCheckedShards(Long.parseLong(mask)));
+                        .thenAccept(json -> mergeProgress(ControlJson.decodeValue(json, Progress.class)));
             }
         }
         return nextSurveyNanos;
+    }
+
+    private void mergeProgress(Progress progress) {
+        node.addRollbackCheckedShards(progress.checkedShardMask());
+        node.advanceSiteStartState(progress.startState());
     }
 }

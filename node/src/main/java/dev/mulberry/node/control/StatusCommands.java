@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -102,6 +103,8 @@ final class StatusCommands {
                     diagnosis.countServingShards()));
             problems.addAll(diagnosis.listProblems(state));
         }
+        SortedMap<String, String> settings = new TreeMap<>(data.getSettings());
+        settings.keySet().removeIf(StartCounts::isKey);
         return new ClusterStatus(
                 NodeId.formatName(node.getNodeId()),
                 shardCount,
@@ -110,7 +113,7 @@ final class StatusCommands {
                 data.isVenueHalted(),
                 data.getHaltedInstrumentIds().count(),
                 data.getDisabledAccountIds().count(),
-                data.getSettings(),
+                settings,
                 sites,
                 nodes,
                 unreachableNodes,

@@ -1,6 +1,7 @@
 package dev.mulberry.node.shipping;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that a shard's leader sends to its counterpart at another site.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param sites the sender's view of each site, its own included
  * @param catchUpSpeed the speed of the sender's {@link CatchUpController}
  * @param thirdSiteSilenceNanos the age of the sender's {@link ContactTime} of the site that is neither end of this link
+ * @param relayedAnswer the third site's answer to the session {@code echoSessionId}, or null
  */
 record Heartbeat(
         long term,
@@ -24,4 +26,5 @@ record Heartbeat(
         long echoDelayNanos,
         List<SiteProgress> sites,
         float catchUpSpeed,
-        long thirdSiteSilenceNanos) {}
+        long thirdSiteSilenceNanos,
+        @Nullable RollbackAnswer relayedAnswer) {}

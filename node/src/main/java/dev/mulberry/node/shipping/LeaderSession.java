@@ -36,6 +36,7 @@ final class LeaderSession {
     private final Peer[] peers;
     private final ShardImporter importer;
     private final SiteMembership membership;
+    private final IdleLogMarker idleMarker;
     private long nextCheckNanos;
     private long intervalStartProposedBytes;
     private long checkProposedBytes;
@@ -60,6 +61,7 @@ final class LeaderSession {
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
         }
+        idleMarker = new IdleLogMarker(shard, nowNanos);
         rollbackCheck = new RollbackCheck(shard, links);
         rollbackCheck.evaluateAnswers();
     }
@@ -171,6 +173,7 @@ final class LeaderSession {
                 peer.contact.proposeChanges(nowNanos);
             }
             proposeConfirmation();
+            idleMarker.proposeMarkerIfDue(nowNanos);
             checkProposedBytes = shard.getProposedBytes();
         }
         if (!isChangingLeader(links.first(), nowNanos) && !isChangingLeader(links.second(), nowNanos)) {
@@ -189,8 +192,9 @@ final class LeaderSession {
         int localSite = shard.getNodeContext().getSite();
         long index = 0;
         for (Peer peer : peers) {
-            if (rollbackCheck.hasPassed() && rollbackCheck.hasValidAnswer(peer.link)) {
-                index = Math.max(index, peer.link.getView(localSite).log().committedIndex());
+            SiteProgress view = rollbackCheck.findValidView(peer.link);
+            if (rollbackCheck.hasPassed() && view != null) {
+                index = Math.max(index, view.log().committedIndex());
             }
         }
         if (index > shard.getEngine().getConfirmedIndex(localSite)
@@ -213,7 +217,12 @@ final class LeaderSession {
                 link.isHeard(nowNanos) && !link.isRetired(shard.getEngine())
                         ? List.of(link.getLeaderNodeId())
                         : shard.getNodeContext().getTopology().getNodeIds(link.getSite()),
-                link.createHeartbeat(shard.getRaftGroup().getTerm(), views, importer.getCatchUpSpeed(), nowNanos));
+                link.createHeartbeat(
+                        shard.getRaftGroup().getTerm(),
+                        views,
+                        importer.getCatchUpSpeed(),
+                        links.getThirdSiteLink(link.getSite()),
+                        nowNanos));
     }
 
     private SiteProgress createView(int site, int receiverSite, long nowNanos) {

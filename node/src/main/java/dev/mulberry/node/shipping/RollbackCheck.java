@@ -3,9 +3,11 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.SiteStartState;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.raft.RaftGroup;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,8 +16,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Raft repairs a replica with an old disk from the others, but cannot tell whether all of them are old. It only knows
  * that all have restarted. The leader then logs no event until each other site that is not retired has answered that it
- * holds no more of this site's origin log than the leader does, and the site's other shards have the same answer ({@code
- * SiteRollbackCheck}). An ordinary failover needs no other site.
+ * holds no more of this site's origin log than the leader does, the site's other shards have the same answer ({@code
+ * SiteRollbackCheck}), and the start is recorded ({@code SiteStartRecorder}). Each site relays the other's answer. An ordinary
+ * failover needs no other site.
  */
 final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
@@ -40,7 +43,7 @@ final class RollbackCheck {
         rollbackCounter = shard.getNodeContext().getCounters().getCounter("shipping_rollbacks_detected");
     }
 
-    /** Returns whether another site holds events of this site that this leader does not have. */
+    /** Returns whether another site holds events or a start of this site that this leader does not have. */
     boolean isRolledBack() {
         return isRolledBack;
     }
@@ -51,16 +54,19 @@ final class RollbackCheck {
 
     /** Compares the origin log with the other sites' latest answers, and allows or forbids new events. */
     void evaluateAnswers() {
+        RaftGroup group = shard.getRaftGroup();
         boolean hasConflict = reportsConflict(links.first()) || reportsConflict(links.second());
-        if (hasConflict && !isRolledBack) {
+        boolean lacksStart =
+                group.isRollbackPossible() && shard.getNodeContext().getSiteStartState() == SiteStartState.ROLLED_BACK;
+        if ((hasConflict || lacksStart) && !isRolledBack) {
             rollbackCounter.increment();
             LOG.error(
-                    "Shard {} fills nothing: its origin log ends at index {}, and another site holds events that it lacks",
+                    "Shard {} fills nothing: its origin log ends at index {}, and another site holds {} that it lacks",
                     shard.getShardId(),
-                    shard.getEngine().getLastIndex(localSite));
+                    shard.getEngine().getLastIndex(localSite),
+                    hasConflict ? "events" : "a start of this site");
         }
-        isRolledBack = hasConflict;
-        RaftGroup group = shard.getRaftGroup();
+        isRolledBack = hasConflict || lacksStart;
         if (!hasConflict
                 && (!group.isRollbackPossible() || (!isAwaited(links.first()) && !isAwaited(links.second())))) {
             recordIntactLog();
@@ -76,7 +82,8 @@ final class RollbackCheck {
     private void recordIntactLog() {
         NodeContext node = shard.getNodeContext();
         node.addRollbackCheckedShards(1L << shard.getShardId());
-        if (node.haveAllShardsPassedRollbackCheck() || SiteMembership.isJoining(shard.getEngine(), localSite)) {
+        if (node.getSiteStartState() == SiteStartState.RECORDED
+                || SiteMembership.isJoining(shard.getEngine(), localSite)) {
             shard.getRaftGroup().confirmNoRollback();
         }
     }
@@ -89,29 +96,39 @@ final class RollbackCheck {
 
     /** A replacement site legitimately lacks its predecessor's events until it has imported them. */
     private boolean reportsConflict(SiteLink link) {
-        SiteProgress view = link.getView(localSite);
-        long knownIndex = Math.max(shard.getEngine().getLastIndex(localSite), view.predecessorCutoffIndex());
-        if (link.hasAnswered() || link.isRetired(shard.getEngine())) {
-            conflictsBySite[link.getSite()] =
-                    hasValidAnswer(link) && (view.log().diverged() || view.log().receivedIndex() > knownIndex);
+        ShardEngine engine = shard.getEngine();
+        if (findAnswer(link) != null || link.isRetired(engine)) {
+            SiteProgress view = findValidView(link);
+            conflictsBySite[link.getSite()] = view != null
+                    && (view.log().diverged()
+                            || view.log().receivedIndex()
+                                    > Math.max(engine.getLastIndex(localSite), view.predecessorCutoffIndex()));
         }
         return conflictsBySite[link.getSite()];
     }
 
     private boolean isAwaited(SiteLink link) {
         ShardEngine engine = shard.getEngine();
-        return hasValidAnswer(link)
-                ? engine.getLastIndex(localSite) < link.getView(localSite).predecessorCutoffIndex()
+        SiteProgress view = findValidView(link);
+        return view != null
+                ? engine.getLastIndex(localSite) < view.predecessorCutoffIndex()
                 : !engine.isRetired(link.getSite(), engine.getIncarnation(link.getSite()));
     }
 
-    /** Returns whether the other site has answered this leadership, and takes it for the active incarnation. */
-    boolean hasValidAnswer(SiteLink link) {
+    /** Returns the other site's view of this one, if it has answered this leadership and takes it for the active incarnation. */
+    @Nullable
+    SiteProgress findValidView(SiteLink link) {
         ShardEngine engine = shard.getEngine();
-        SiteProgress view = link.getView(localSite);
-        return link.hasAnswered()
-                && !link.isRetired(engine)
-                && !view.retired()
-                && view.incarnation() == SiteMembership.getAdmittedIncarnation(engine, localSite);
+        RollbackAnswer answer = findAnswer(link);
+        return answer != null
+                        && !engine.isRetired(link.getSite(), answer.senderIncarnation())
+                        && !answer.view().retired()
+                        && answer.view().incarnation() == SiteMembership.getAdmittedIncarnation(engine, localSite)
+                ? answer.view()
+                : null;
+    }
+
+    private @Nullable RollbackAnswer findAnswer(SiteLink link) {
+        return link.findAnswer(localSite, links.getThirdSiteLink(link.getSite()));
     }
 }

@@ -94,9 +94,12 @@ final class ShippingReader {
                 heartbeat.echoDelayNanos(),
                 List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())),
                 heartbeat.catchUpSpeed(),
-                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH
+                header.blockLength() >= HeartbeatDecoder.relayedIncarnationEncodingOffset()
                         ? Math.clamp(heartbeat.thirdSiteSilenceNanos(), 0, EntryWriter.MAX_SILENCE_NANOS)
-                        : EntryWriter.MAX_SILENCE_NANOS);
+                        : EntryWriter.MAX_SILENCE_NANOS,
+                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH && heartbeat.relayedIncarnation() >= 0
+                        ? new RollbackAnswer(heartbeat.relayedIncarnation(), readView(heartbeat.relayedView()))
+                        : null);
     }
 
     private static SiteProgress readView(SiteProgressDecoder view) {

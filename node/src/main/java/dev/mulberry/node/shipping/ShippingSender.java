@@ -102,6 +102,10 @@ final class ShippingSender {
         writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
         writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
         writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));
+        RollbackAnswer answer = heartbeat.relayedAnswer();
+        heartbeatEncoder.relayedIncarnation(
+                answer == null ? HeartbeatEncoder.relayedIncarnationNullValue() : answer.senderIncarnation());
+        writeView(heartbeatEncoder.relayedView(), answer == null ? SiteProgress.UNKNOWN : answer.view());
         for (int nodeId : nodeIds) {
             sendOutput(Address.ofShard(nodeId, shard.getShardId()), heartbeatEncoder.limit());
         }

@@ -30,6 +30,7 @@ final class SiteLink {
     private @Nullable Heartbeat latest;
     private int leaderNodeId = NodeId.NONE;
     private long receivedNanos;
+    private long sessionReceivedNanos;
     private long lastSentNanos;
     private long lastEchoedNanos;
     private long contactNanos;
@@ -66,6 +67,9 @@ final class SiteLink {
     }
 
     void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
+        if (isNewSession(heartbeat)) {
+            sessionReceivedNanos = nowNanos;
+        }
         latest = heartbeat;
         leaderNodeId = nodeId;
         receivedNanos = nowNanos;
@@ -99,11 +103,13 @@ final class SiteLink {
         return contactTime;
     }
 
-    Heartbeat createHeartbeat(long term, List<SiteProgress> views, float catchUpSpeed, long nowNanos) {
+    Heartbeat createHeartbeat(
+            long term, List<SiteProgress> views, float catchUpSpeed, SiteLink thirdSiteLink, long nowNanos) {
         lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
         long thirdSiteSilenceNanos = thirdSiteContactTime.getSilenceNanos(nowNanos);
         return latest == null
-                ? new Heartbeat(term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos)
+                ? new Heartbeat(
+                        term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos, null)
                 : new Heartbeat(
                         term,
                         sessionId,
@@ -113,7 +119,26 @@ final class SiteLink {
                         nowNanos - receivedNanos,
                         views,
                         catchUpSpeed,
-                        thirdSiteSilenceNanos);
+                        thirdSiteSilenceNanos,
+                        thirdSiteLink.findAnswerToRelay(sessionReceivedNanos));
+    }
+
+    /** Returns the other leader's view of the third site, if its echo proves that it was taken after {@code sinceNanos}. */
+    private @Nullable RollbackAnswer findAnswerToRelay(long sinceNanos) {
+        return latest != null && hasAnswered() && latest.echoSentNanos() > sinceNanos
+                ? new RollbackAnswer(getView(site).incarnation(), getView(thirdSite))
+                : null;
+    }
+
+    /** Returns the other site's answer to this leadership or, if none has come directly, the one that the third site relayed. */
+    @Nullable
+    RollbackAnswer findAnswer(int localSite, SiteLink thirdSiteLink) {
+        if (hasAnswered()) {
+            return new RollbackAnswer(getView(site).incarnation(), getView(localSite));
+        }
+        return thirdSiteLink.latest != null && thirdSiteLink.hasAnswered()
+                ? thirdSiteLink.latest.relayedAnswer()
+                : null;
     }
 
     int getSite() {

@@ -16,6 +16,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.runtime.SiteStartState;
 import dev.mulberry.node.shard.InMemoryLeader;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
@@ -229,6 +230,7 @@ final class FakeShard extends InMemoryLeader {
                 sites.referenceData);
         node.setSiteIncarnation(sites.incarnations[site]);
         node.markRulesVersionReported();
+        node.advanceSiteStartState(SiteStartState.RECORDED);
         if (node.getSiteIncarnation() > 0) {
             CommandWriter commands = new CommandWriter();
             int length = commands.writeControlVersion(sites.referenceData.getVersion());

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -16,6 +19,8 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes of a site start on backups. */
@@ -48,10 +53,75 @@ class SiteRollbackScenarioTest extends Scenario {
         restartSiteC(currentDisks);
     }
 
-    /** No remaining disk has a trace of the lost fill, so the restore looks like a restart at the time of the backup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupFromBeforeTheLastStartFillsNothingAlthoughNoLostEventReachedAnotherSite(boolean isOneLinkCut) {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(2000);
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        cyclePower("c");
+        simulation.awaitReadiness();
+        SimulatedClient trader = connectTrader("c");
+        Fault cut = dropMessages(Links.around("c"));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+
+        restartSiteC(backups);
+        cyclePower("a");
+        cyclePower("b");
+        dropMessages(Links.between("a", "c").and(_ -> isOneLinkCut));
+        cut.heal();
+        assertSiteCIsRolledBack();
+        cyclePower("c");
+        assertSiteCIsRolledBack();
+
+        restartSiteC(currentDisks);
+    }
+
+    @Test
+    void backupOfAnIdleSiteFillsNothingAlthoughNoLostFillReachedAnotherSite() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(2000);
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        runForMillis(300_000);
+        SimulatedClient trader = connectTrader("c");
+        Fault cut = dropMessages(Links.around("c"));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+
+        restartSiteC(backups);
+        cut.heal();
+        assertSiteCIsRolledBack();
+
+        restartSiteC(currentDisks);
+    }
+
+    @Test
+    void restartedSiteFillsNothingUntilTheOtherSitesHaveRecordedItsStart() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        Fault cut = dropMessages(Links.oneWay("c", "a b")
+                .and(message -> message.getSchemaId() == ChangeBatchDecoder.SCHEMA_ID
+                        && MessageHeaders.getTemplateId(message.bytes(), 0) == ChangeBatchDecoder.TEMPLATE_ID));
+
+        cyclePower("c");
+        runForMillis(4000);
+        SimulatedClient trader = connectTrader("c");
+        assertThat(buyLocally(trader, 5)).isZero();
+
+        cut.heal();
+        runForMillis(2000);
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+    }
+
+    /** No remaining disk has a trace of the lost fill, so the restore looks like a power loss at the time of the backup. */
     @Test
     @ExpectedToFail
-    void siteWhoseLostEventsReachedNoOtherSiteDetectsItsRollback() {
+    void backupFromJustBeforeACutIsDetectedAlthoughNoLostEventReachedAnotherSite() {
         startCluster();
         postOffer(connectDealer("a"), 300);
         runForMillis(2000);
@@ -69,12 +139,10 @@ class SiteRollbackScenarioTest extends Scenario {
         runForMillis(3000);
         runCommand("a", "site.retire", "c");
 
-        assertThat(status).contains("lack events");
+        assertThat(status).contains("Restore the current disks");
     }
 
-    /** The third site relays events, but not the answer to the rollback check. */
     @Test
-    @ExpectedToFail
     void siteThatRestartsWhileOneLinkIsCutTakesOrders() {
         startCluster();
         postOffer(connectDealer("b"), 300);
@@ -86,6 +154,40 @@ class SiteRollbackScenarioTest extends Scenario {
 
         assertThat(awaitLeader("c").getNode().getReplicaStatuses().getStatuses())
                 .noneMatch(ReplicaStatus::awaitingRollbackCheck);
+        assertThat(buyLocally(connectTrader("c"), 5)).isEqualTo(5);
+    }
+
+    /** Only site a has the lost fill. If it is cut off from site b too, the last view that b has from it predates that fill. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relayedAnswerLetsNoRolledBackSiteFill(boolean isRelayCutOff) {
+        startCluster();
+        postOffer(connectDealer("b"), 300);
+        runForMillis(2000);
+        SimulatedClient trader = connectTrader("c");
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        dropMessages(Links.oneWay("a c", "b").and(Scenario::isEventBatch));
+        dropMessages(Links.between("a", "b")
+                .and(message -> isRelayCutOff && message.getSchemaId() == EventBatchDecoder.SCHEMA_ID));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        runForMillis(200);
+        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+        dropMessages(Links.between("a", "c"));
+
+        restartSiteC(backups);
+        runForMillis(4000);
+
+        assertThat(buyLocally(connectTrader("c"), 5)).isZero();
+        assertThat(runCommand("c", "status").contains("Restore the current disks"))
+                .isEqualTo(!isRelayCutOff);
+        restartSiteC(currentDisks);
+    }
+
+    private void assertSiteCIsRolledBack() {
+        runForMillis(4000);
+        assertThat(runCommand("b", "status")).contains("Restore the current disks");
+        assertThat(buyLocally(connectTrader("c"), 5)).isZero();
     }
 
     private List<MemoryFileSystem> copyDisksOfSiteC() {
