@@ -26,7 +26,8 @@ import java.util.Set;
  * <p>Failing both, the answer of this replica's witness suffices in a group of three. See {@link WitnessRegistration}.
  *
  * <p>An old disk may name only voters that have since been replaced. So without a recovered majority, the survey also asks the
- * nodes that it takes for non-voters, and the second case waits a limited time for their answers.
+ * nodes that it takes for non-voters. The second case waits for their answers: without limit while the silent ones could be a
+ * majority of a later configuration, and otherwise for a limited time.
  *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
  *
@@ -91,6 +92,11 @@ final class RecoverySurvey {
     }
 
     List<Integer> getAwaitedNodeIds() {
+        List<Integer> voterIds = getAwaitedVoters();
+        return voterIds.isEmpty() && couldMissLaterConfiguration() ? getSilentNonVoters() : voterIds;
+    }
+
+    private List<Integer> getAwaitedVoters() {
         return getOtherVoters().stream()
                 .filter(nodeId -> !answers.containsKey(nodeId))
                 .toList();
@@ -131,7 +137,7 @@ final class RecoverySurvey {
         } else if (!tryCompleteFromWitness() && state.nowNanos >= resendDeadlineNanos) {
             resendDeadlineNanos = state.getNextHeartbeatNanos();
             boolean refreshDue = ++resendCount % RESENDS_PER_REFRESH == 0;
-            (refreshDue ? getOtherVoters() : getAwaitedNodeIds()).forEach(this::sendRequest);
+            (refreshDue ? getOtherVoters() : getAwaitedVoters()).forEach(this::sendRequest);
             if (refreshDue) {
                 askedNodeIds.retainAll(getOtherVoters());
                 restartIfRemovalIsLost();
@@ -151,7 +157,7 @@ final class RecoverySurvey {
     private void restartIfRemovalIsLost() {
         SnapshotMetadata ownPrefix = state.persistent.describeDurablePrefix();
         if (!isVoter()
-                && getAwaitedNodeIds().isEmpty()
+                && getAwaitedVoters().isEmpty()
                 && !getHighestPosition(ownPrefix.getPosition()).isAtLeast(newestPrefix.getPosition())) {
             newestPrefix = ownPrefix;
             // A learner may hold the same removal.
@@ -195,7 +201,7 @@ final class RecoverySurvey {
             }
             if (!getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
                 startRound();
-            } else if (heardNodeIds.containsAll(getNonVoters()) || state.nowNanos >= nonVoterDeadlineNanos) {
+            } else if (getSilentNonVoters().isEmpty() || (state.nowNanos >= nonVoterDeadlineNanos && !couldMissLaterConfiguration())) {
                 completeSurvey();
             } else if (nonVoterDeadlineNanos == RaftGroup.NO_DEADLINE) {
                 askNonVoters();
@@ -220,6 +226,19 @@ final class RecoverySurvey {
                 .toList();
     }
 
+    private List<Integer> getSilentNonVoters() {
+        return getNonVoters().stream()
+                .filter(nodeId -> !heardNodeIds.contains(nodeId))
+                .toList();
+    }
+
+    /** A group of one replica is exempt, because it tolerates no old disk. */
+    private boolean couldMissLaterConfiguration() {
+        // An even number of voters includes the surplus one of a replacement.
+        int majorityCount = Math.ceilDiv(newestPrefix.configuration().voters().size(), 2);
+        return majorityCount > 1 && getSilentNonVoters().size() >= majorityCount;
+    }
+
     private boolean hasSameIncarnation(int nodeId) {
         RecoveryAnswer previous = previousAnswers.get(nodeId);
         RecoveryAnswer current = answers.get(nodeId);
@@ -236,7 +255,7 @@ final class RecoverySurvey {
         for (RecoveryAnswer answer : getVoterAnswers()) {
             EntryId witnessedPosition = answer.witnessedPosition();
             if (witnessedPosition != null && newestPrefix.getPosition().isAtLeast(witnessedPosition)) {
-                getAwaitedNodeIds().forEach(state.liveness::markCrashed);
+                getAwaitedVoters().forEach(state.liveness::markCrashed);
                 completeSurvey(witnessedPosition);
                 state.host.onRecoveringFromWitness();
                 return true;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 4 to 6 have replaced nodes 1 to 3, whose old disks name only each other. */
 class FormerMemberTest {
@@ -40,13 +39,44 @@ class FormerMemberTest {
     }
 
     @Test
-    @ExpectedToFail
     void formerMembersElectNoLeaderWhileTheCurrentOnesAreUnreachable() {
         cluster.isolate(1, 2, 3);
         restartFormerMembers();
 
         assertThat(cluster.nodes.subList(0, 3))
                 .allMatch(node -> node.group.getStatus().leaderId() == RaftGroup.NO_NODE);
+        assertThat(cluster.getNode(1).getStatus().awaitedNodeIds()).containsExactly(4, 5, 6);
+        cluster.healNetwork();
+        cluster.runForMillis(3000);
+        assertThat(cluster.nodes.subList(0, 3)).noneMatch(node -> node.group.isMember());
+    }
+
+    @Test
+    void formerMembersElectNoLeaderIfTheOnlyReachableCurrentOneHasAnEmptyDisk() {
+        cluster.isolate(5, 6);
+        cluster.getNode(4).restartOn(new TestDisk());
+        restartFormerMembers();
+
+        assertThat(cluster.nodes.subList(0, 4)).noneMatch(TestNode::isServingLeader);
+    }
+
+    @Test
+    void restartedGroupRecoversWhileOneOtherNodeIsDown() {
+        cluster.nodes.subList(1, 6).forEach(node -> node.restartOn(node.disk));
+
+        assertThat(cluster.measureMillis(cluster::commitEverywhere)).isLessThan(2000);
+    }
+
+    @Test
+    void restartedGroupRecoversWithoutTheOtherNodesOnceAMajorityIsAttested() {
+        cluster.nodes.subList(3, 6).forEach(node -> node.restartOn(node.disk));
+        cluster.runForMillis(5000);
+        assertThat(cluster.findLeader()).isEmpty();
+
+        cluster.getNode(4).group.attestDisk();
+        cluster.getNode(5).group.attestDisk();
+
+        cluster.commitEverywhere();
     }
 
     private void restartFormerMembers() {
