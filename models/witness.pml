@@ -3,11 +3,12 @@
  * explains the one promise, its collector and the fence, and checks the same property: a replica whose response counted
  * toward a quorum never resumes without the promise.
  *
- * Replicas restart, register and revoke any number of times; a shutdown is a registration followed by a restart. A registered
+ * Replicas restart, register and revoke any number of times; a shutdown is a final registration and a restart. It ends
+ * its receiver's own registration with the sender, and lets the receiver answer the third replica for both. A registered
  * replica responds only with a promise that its witness already has, on disk or in memory. A witness reads a registration
  * only when it answers, which voids those in flight, so a registration arrives at once or never.
  *
- * check pass: -DCORRECT
+ * check pass: -DSHUTDOWNS
  * check fail: -DNO_REGISTRATION
  * check fail: -DNO_RESTRICTION
  * check fail: -DTWO_WITNESSES
@@ -16,6 +17,8 @@
  * check fail: -DUNCONFIRMED_REVOCATION
  * check fail: -DIGNORE_REGISTERED_POSITION
  * check fail: -DIGNORE_UNSYNCED_ENTRIES
+ * check fail: -DSHUTDOWNS -DANSWER_FOR_RUNNING_REPLICA
+ * check fail: -DSHUTDOWNS -DANSWER_FOR_RESTARTED_REPLICA
  */
 
 #define N 3
@@ -41,6 +44,7 @@ byte answerers[N];
 bool delayed; /* Replica 1 has sent a registration to replica 2 at some time. */
 byte registry[N * N];
 bool claimed[N * N];   /* The current incarnation of the replica has asked for it. */
+bool shut_down[N * N]; /* It is final and unclaimed. */
 
 /* Sets of replicas, as in restart.pml. */
 byte durable, informed, rolled_back, counted;
@@ -62,7 +66,14 @@ inline clear_round(i) {
     REMOVE(informed, i)
 }
 
+/* The collector chooses its last nonce just before the first response, so any number of recoveries can precede that. */
+inline renew_epoch(j) {
+    unfenced = (counted == 0 -> unfenced : unfenced & ~(1 << j))
+}
+
+/* A replica sends its epoch only after its survey, and a collector renews its nonce when it first sees an epoch. */
 inline complete_survey(i) {
+    renew_epoch(i);
     if
     :: HAS(informed, i) && !HAS(durable, i) -> phase[i] = BELOW_FLOOR
     :: else -> resume(i)
@@ -70,18 +81,15 @@ inline complete_survey(i) {
     clear_round(i)
 }
 
-/* The collector chooses its last nonce just before the first response, so any number of recoveries can precede that. */
-inline renew_epoch(j) {
-    unfenced = (counted == 0 -> unfenced : unfenced & ~(1 << j))
-}
-
 inline add_registration(j, i, content) {
     registry[PAIR(j, i)] = content;
+    shut_down[PAIR(j, i)] = false;
     claimed[PAIR(j, i)] = false
 }
 
 inline delete_registration(j, i) {
     registry[PAIR(j, i)] = ABSENT;
+    shut_down[PAIR(j, i)] = false;
     claimed[PAIR(j, i)] = false
 }
 
@@ -102,9 +110,25 @@ inline change_incarnation(i, j) {
 #define IS_WITNESS(j, i) (phase[j] == RECOVERED && registry[PAIR(j, i)] != ABSENT)
 #endif
 
+#define THIRD(i, j) (N - (i) - (j))
+#ifdef ANSWER_FOR_RUNNING_REPLICA
+#define ANSWERS_FOR(j, k) (IS_WITNESS(j, k) && !claimed[PAIR(j, k)])
+#else
+#define ANSWERS_FOR(j, k) (phase[j] == RECOVERED && shut_down[PAIR(j, k)])
+#endif
+
+inline shut_down_with(i, j) {
+    add_registration(j, i, WITHOUT_PROMISE + HAS(durable, i));
+    shut_down[PAIR(j, i)] = true;
+    witness[j] = (witness[j] == i -> NONE : witness[j])
+}
+
 inline answer(j, i) {
     renew_epoch(j);
     claimed[PAIR(j, i)] = registry[PAIR(j, i)] != ABSENT;
+#ifndef ANSWER_FOR_RESTARTED_REPLICA
+    shut_down[PAIR(j, i)] = false;
+#endif
     ADD(answerers[i], j);
     informed = informed | (HAS(durable, j) << i)
 }
@@ -147,6 +171,12 @@ inline exchange_messages(i, j) {
 #endif
         complete_survey(i)
     }
+    :: d_step {
+        phase[i] == ASKING && ANSWERS_FOR(j, THIRD(i, j));
+        answer(j, i);
+        informed = informed | ((registry[PAIR(j, THIRD(i, j))] == WITH_PROMISE || HAS(unsynced, j)) << i);
+        complete_survey(i)
+    }
     fi
 }
 
@@ -169,6 +199,13 @@ end:
         CHECK_PROPERTY
     }
     :: atomic {
+#ifdef SHUTDOWNS
+        if
+        :: d_step { phase[_pid] == RECOVERED && witness[_pid] != PEER(_pid, 2); shut_down_with(_pid, PEER(_pid, 1)) }
+        :: d_step { phase[_pid] == RECOVERED && witness[_pid] != PEER(_pid, 1); shut_down_with(_pid, PEER(_pid, 2)) }
+        :: true
+        fi;
+#endif
 #ifdef TWO_WITNESSES
         if
         :: phase[_pid] == RECOVERED ->

@@ -92,6 +92,7 @@
     <field name="flags" id="4" type="RecoveryFlags"/>
     <field name="witnessedIndex" id="6" type="int64"/>
     <field name="witnessedTerm" id="7" type="int64"/>
+    <field name="witnessId" id="8" type="int32" sinceVersion="2" description="The sender's own witness, or -1"/>
     <data name="durablePrefix" id="5" type="Bytes" description="A Metadata message"/>
   </sbe:message>
   <sbe:message name="Registration" id="10"
@@ -100,6 +101,7 @@
     <field name="incarnation" id="2" type="int64"/>
     <field name="witnessNonce" id="3" type="int64"/>
     <field name="witnessRecoveryEpoch" id="4" type="int64"/>
+    <field name="shutDown" id="6" type="uint8" sinceVersion="2" description="1 if the sender's incarnation has ended"/>
     <data name="durablePrefix" id="5" type="Bytes" description="A Metadata message"/>
   </sbe:message>
   <sbe:message name="Metadata" id="9"

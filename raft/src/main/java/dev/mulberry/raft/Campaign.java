@@ -45,7 +45,8 @@ abstract sealed class Campaign implements Role permits PreCandidate, Candidate {
     }
 
     final boolean hasMajority() {
-        return configuration.voters().size() - awaitedNodeIds.size() >= configuration.getMajorityCount();
+        return configuration.voters().size() - awaitedNodeIds.size() >= configuration.getMajorityCount()
+                && !awaitedNodeIds.contains(state.registration.getRequiredVoterId());
     }
 
     /** Orders two simultaneous campaigns: the more up-to-date log wins, and then the lower node id. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * leader never removes itself; it hands over first.
  */
 final class Leader implements Role {
+    /** The time, in election timeouts, for which a promotion waits for registrations. */
+    private static final int PROMOTION_TIMEOUT_COUNT = 8;
+
     private final ReplicaState state;
     private final RaftLog log;
     private final long term;
@@ -39,6 +42,7 @@ final class Leader implements Role {
 
     private @Nullable LeadershipTransfer transfer;
     private long earliestHandoverNanos;
+    private long promotionDeadlineNanos = RaftGroup.NO_DEADLINE;
 
     private Leader(ReplicaState state) {
         this.state = state;
@@ -160,12 +164,34 @@ final class Leader implements Role {
         return true;
     }
 
+    /**
+     * Returns whether a learner may be promoted now. If one of three voters is down, the other two first register with each
+     * other, because no voter of four could otherwise restart. A follower that still hears that voter never registers.
+     */
+    boolean preparePromotion() {
+        if (log.getConfiguration().voters().size() != WitnessRegistration.VOTER_COUNT
+                || state.registration.isMutual()) {
+            return true;
+        }
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && (!follower.isResponsive() || state.liveness.hasCrashed(follower.nodeId))) {
+                state.registration.onVoterDown(follower.nodeId);
+                promotionDeadlineNanos = Math.min(
+                        promotionDeadlineNanos,
+                        state.nowNanos + PROMOTION_TIMEOUT_COUNT * state.settings.electionTimeoutNanos());
+                return state.nowNanos >= promotionDeadlineNanos;
+            }
+        }
+        return true;
+    }
+
     boolean changeConfiguration(Configuration configuration) {
         if (!serving
                 || transfer != null
                 || !log.isConfigurationCommitted()
                 || getUpToDateNodeIds().stream().filter(configuration::isVoter).count()
-                        < configuration.getMajorityCount()) {
+                        < configuration.getMajorityCount()
+                || !state.registration.admitConfiguration(configuration)) {
             return false;
         }
         log.getConfiguration().getMembers().stream()
@@ -186,6 +212,10 @@ final class Leader implements Role {
         }
         Arrays.sort(voterIndexes);
         long majorityIndex = voterIndexes[voterCount - log.getConfiguration().getMajorityCount()];
+        FollowerProgress witness = findFollower(state.registration.getRequiredVoterId());
+        if (witness != null) {
+            majorityIndex = Math.min(majorityIndex, witness.getMatchIndex());
+        }
         if (majorityIndex >= firstIndex) {
             log.advanceCommitIndex(majorityIndex);
         }
@@ -250,6 +280,8 @@ final class Leader implements Role {
         for (FollowerProgress follower : followers) {
             if (follower.isVoter() && follower.isResponsive()) {
                 responsiveCount++;
+            } else if (follower.nodeId == state.registration.getRequiredVoterId()) {
+                return false;
             }
         }
         return responsiveCount >= log.getConfiguration().getMajorityCount();
@@ -282,6 +314,7 @@ final class Leader implements Role {
     private void appendConfiguration(Configuration configuration) {
         long previousIndex = log.getLastIndex();
         log.appendConfiguration(term, configuration);
+        promotionDeadlineNanos = RaftGroup.NO_DEADLINE;
         followers = configuration.getMembers().stream()
                 .filter(nodeId -> nodeId != state.nodeId)
                 .map(nodeId -> Objects.requireNonNullElseGet(

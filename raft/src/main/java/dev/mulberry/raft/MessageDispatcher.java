@@ -177,8 +177,9 @@ final class MessageDispatcher {
         }
         state.outbox.sendRemovalIfRemoved(senderId);
         state.registration.onRecoveryRequest(senderId, request.flags().attested());
+        WitnessRegistry.Bound bound = state.registry.claimRegistration(senderId, request.incarnation());
         state.outbox.sendRecoveryResponse(
-                senderId, request.nonce(), state.registry.claimRegistration(senderId, request.incarnation()));
+                senderId, request.nonce(), bound == null ? state.registry.findBoundFromShutdown(senderId) : bound);
         return true;
     }
 
@@ -189,7 +190,11 @@ final class MessageDispatcher {
         boolean current = registration.witnessNonce() == state.fence.getNonce()
                 || registration.witnessRecoveryEpoch() == state.fence.getRecoveryEpoch();
         if (prefix != null && current) {
-            state.registry.addRegistration(senderId, registration.incarnation(), registration.term(), prefix);
+            boolean shutDown = registration.shutDown() != 0;
+            state.registry.addRegistration(senderId, registration.incarnation(), registration.term(), prefix, shutDown);
+            if (shutDown) {
+                state.registration.onPeerShutdown(senderId);
+            }
         }
         return prefix != null;
     }
@@ -208,7 +213,8 @@ final class MessageDispatcher {
                     flags.recovered(),
                     flags.logLost(),
                     flags.rollbackPossible(),
-                    flags.witnessed() ? new EntryId(response.witnessedTerm(), response.witnessedIndex()) : null);
+                    flags.witnessed() ? new EntryId(response.witnessedTerm(), response.witnessedIndex()) : null,
+                    response.witnessId());
             survey.onAnswer(senderId, response.nonce(), answer);
         }
         return prefix != null;

@@ -131,7 +131,8 @@ final class Outbox {
                 .nonce(nonce)
                 .incarnation(recovery.getIncarnation())
                 .witnessedIndex(witnessedPosition.index())
-                .witnessedTerm(witnessedPosition.term());
+                .witnessedTerm(witnessedPosition.term())
+                .witnessId(state.registration.getRequiredVoterId());
         response.flags()
                 .clear()
                 .recovered(recovery.isRecovered())
@@ -142,7 +143,7 @@ final class Outbox {
         sendMessage(nodeId, response.putDurablePrefix(prefix, 0, prefix.length).limit());
     }
 
-    void sendRegistration(int witnessId, long witnessNonce) {
+    void sendRegistration(int witnessId, long witnessNonce, boolean shutDown) {
         byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
         RegistrationEncoder registration = new RegistrationEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
@@ -150,6 +151,7 @@ final class Outbox {
                 .incarnation(state.recovery.getIncarnation())
                 .witnessNonce(witnessNonce)
                 .witnessRecoveryEpoch(state.fence.getPeerEpoch(witnessId))
+                .shutDown((short) (shutDown ? 1 : 0))
                 .putDurablePrefix(prefix, 0, prefix.length);
         sendMessage(witnessId, registration.limit());
     }

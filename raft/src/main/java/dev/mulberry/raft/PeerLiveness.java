@@ -47,6 +47,10 @@ final class PeerLiveness {
         crashNanosByNodeId.put(nodeId, state.nowNanos);
     }
 
+    boolean hasCrashed(int nodeId) {
+        return crashNanosByNodeId.containsKey(nodeId);
+    }
+
     /** Returns the time of the last message from {@code nodeId}, or {@code Long.MIN_VALUE}. */
     long getHeardNanos(int nodeId) {
         return heardNanosByNodeId.get(nodeId);
@@ -58,7 +62,7 @@ final class PeerLiveness {
 
     /** @param expectedSinceNanos the time since which this replica has been sending heartbeats to {@code nodeId} */
     boolean isDown(int nodeId, long expectedSinceNanos) {
-        if (crashNanosByNodeId.containsKey(nodeId) || wasResetShortlyBefore(nodeId, expectedSinceNanos)) {
+        if (hasCrashed(nodeId) || wasResetShortlyBefore(nodeId, expectedSinceNanos)) {
             return isSilent(nodeId);
         }
         long silenceNanos = state.nowNanos - Math.max(expectedSinceNanos, getHeardNanos(nodeId));

@@ -172,11 +172,13 @@ public final class RaftGroup {
         return !configuration.isMember(nodeId) && changeConfiguration(configuration.withLearner(nodeId));
     }
 
-    /** Makes a learner a voter, or returns false if it is not up to date. */
+    /** Makes a learner a voter, or returns false if it is not up to date or the voters have yet to register. */
     public boolean promoteLearner(int nodeId) {
         Configuration configuration = getConfiguration();
         return configuration.learners().contains(nodeId)
                 && getUpToDateNodeIds().contains(nodeId)
+                && state.getRole() instanceof Leader leader
+                && leader.preparePromotion()
                 && changeConfiguration(configuration.withVoter(nodeId));
     }
 

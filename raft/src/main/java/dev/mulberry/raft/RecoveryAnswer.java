@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a replica reports about itself to one that recovers. See {@link RecoveryState} for the flags.
  *
  * @param witnessedPosition if the sender is the recovering replica's witness, covers all that the latter acknowledged
+ * @param witnessId the voter without which the sender joins no quorum, or {@link RaftGroup#NO_NODE}
  */
 record RecoveryAnswer(
         long term,
@@ -14,4 +15,5 @@ record RecoveryAnswer(
         boolean recovered,
         boolean logLost,
         boolean rollbackPossible,
-        @Nullable EntryId witnessedPosition) {}
+        @Nullable EntryId witnessedPosition,
+        int witnessId) {}

@@ -23,7 +23,8 @@ import java.util.Set;
  *       moment at which its sender was the one that was rolled back.
  * </ul>
  *
- * <p>Failing both, the answer of this replica's witness suffices in a group of three. See {@link WitnessRegistration}.
+ * <p>Failing both, the answer of this replica's witness suffices among three or four voters, and so do those of two
+ * voters of four that are each other's witness. See {@link WitnessRegistration}.
  *
  * <p>An old disk may name only voters that have since been replaced. So without a recovered majority, the survey also asks the
  * nodes that it takes for non-voters. The second case waits for their answers: without limit while the silent ones could be a
@@ -201,7 +202,8 @@ final class RecoverySurvey {
             }
             if (!getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
                 startRound();
-            } else if (getSilentNonVoters().isEmpty() || (state.nowNanos >= nonVoterDeadlineNanos && !couldMissLaterConfiguration())) {
+            } else if (getSilentNonVoters().isEmpty()
+                    || (state.nowNanos >= nonVoterDeadlineNanos && !couldMissLaterConfiguration())) {
                 completeSurvey();
             } else if (nonVoterDeadlineNanos == RaftGroup.NO_DEADLINE) {
                 askNonVoters();
@@ -249,19 +251,37 @@ final class RecoverySurvey {
     private boolean tryCompleteFromWitness() {
         if (state.nowNanos < witnessDeadlineNanos
                 || !isVoter()
-                || newestPrefix.configuration().voters().size() != WitnessRegistration.VOTER_COUNT) {
+                || newestPrefix.configuration().voters().size() > WitnessRegistration.VOTER_COUNT + 1) {
             return false;
+        }
+        if (getOtherVoters().stream().anyMatch(this::hasMutualWitness)) {
+            completeFromWitness(SnapshotMetadata.EMPTY.getPosition());
+            return true;
         }
         for (RecoveryAnswer answer : getVoterAnswers()) {
             EntryId witnessedPosition = answer.witnessedPosition();
             if (witnessedPosition != null && newestPrefix.getPosition().isAtLeast(witnessedPosition)) {
-                getAwaitedVoters().forEach(state.liveness::markCrashed);
-                completeSurvey(witnessedPosition);
-                state.host.onRecoveringFromWitness();
+                completeFromWitness(witnessedPosition);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Every quorum of four contains one of such a pair. No other voter can lead, and neither of them removes the other. */
+    private boolean hasMutualWitness(int nodeId) {
+        RecoveryAnswer answer = answers.get(nodeId);
+        if (answer == null || !getOtherVoters().contains(answer.witnessId())) {
+            return false;
+        }
+        RecoveryAnswer witnessAnswer = answers.get(answer.witnessId());
+        return witnessAnswer != null && witnessAnswer.witnessId() == nodeId;
+    }
+
+    private void completeFromWitness(EntryId minFloor) {
+        getAwaitedVoters().forEach(state.liveness::markCrashed);
+        completeSurvey(minFloor);
+        state.host.onRecoveringFromWitness();
     }
 
     private void completeSurvey() {

@@ -12,7 +12,8 @@ import java.util.List;
  *
  * <p>A leader and its follower register with each other while the third voter is down, and any replica registers when it shuts
  * down. There is one witness at a time, because a second would not learn of a recovery from the first. The promise holds
- * until the witness has confirmed its revocation.
+ * until the witness has confirmed its revocation or has shut down. It continues while a fourth voter replaces the one that is
+ * down, but never begins then.
  */
 final class WitnessRegistration {
     static final int VOTER_COUNT = 3;
@@ -33,8 +34,32 @@ final class WitnessRegistration {
         this.state = state;
     }
 
+    /** Returns whether every recovery of {@code nodeId} among {@code voters} needs an answer from {@code witnessId}. */
+    static boolean canContinueAmong(List<Integer> voters, int nodeId, int witnessId) {
+        return voters.size() <= VOTER_COUNT + 1 && voters.contains(nodeId) && voters.contains(witnessId);
+    }
+
     int getWitnessId() {
         return witnessId;
+    }
+
+    /** Returns the voter without which this replica joins no quorum, or {@link RaftGroup#NO_NODE}. */
+    int getRequiredVoterId() {
+        return overridden ? NO_NODE : witnessId;
+    }
+
+    /** Returns whether this replica and another are each other's witness. */
+    boolean isMutual() {
+        return !revoking && state.registry.hasRegistration(witnessId);
+    }
+
+    /** Returns whether a leader may append {@code configuration}. If not, starts the revocation. */
+    boolean admitConfiguration(Configuration configuration) {
+        if (witnessId == NO_NODE || canContinueAmong(configuration.voters(), state.nodeId, witnessId)) {
+            return true;
+        }
+        startRevocation();
+        return overridden;
     }
 
     /** Returns whether another replica is being ignored until the witness confirms the revocation. */
@@ -65,10 +90,14 @@ final class WitnessRegistration {
 
     void onRecoveryResponse(int senderId, long nonce) {
         if (revoking && senderId == witnessId && nonce == revocationNonce) {
-            witnessId = NO_NODE;
-            excludedId = NO_NODE;
-            revoking = false;
-            overridden = false;
+            clearRegistration();
+        }
+    }
+
+    /** Reports that {@code nodeId} has shut down, and that no later incarnation of it has recovered. */
+    void onPeerShutdown(int nodeId) {
+        if (nodeId == witnessId) {
+            clearRegistration();
         }
     }
 
@@ -90,7 +119,7 @@ final class WitnessRegistration {
 
     /** Reports to a leader that the voter {@code nodeId} is down. */
     void onVoterDown(int nodeId) {
-        if (canRegister()) {
+        if (canRegister() && !state.liveness.hasCrashed(findThirdVoter(nodeId))) {
             registerWith(findThirdVoter(nodeId));
             // The excluded voter may have acknowledged entries that this replica has yet to sync.
             state.fence.renewNonce();
@@ -106,7 +135,7 @@ final class WitnessRegistration {
                     .orElseThrow());
         }
         if (witnessId != NO_NODE && hasRegisteredVoters() && state.recovery.isRecovered()) {
-            state.outbox.sendRegistration(witnessId, leaderNonce);
+            state.outbox.sendRegistration(witnessId, leaderNonce, /* shutDown= */ true);
         }
         // The sockets close only when the process ends, too late for its peers to tell the exit from a timeout.
         state.log.getConfiguration().getOtherVoters(state.nodeId).forEach(state.outbox::sendShutdown);
@@ -124,10 +153,17 @@ final class WitnessRegistration {
                 state.outbox.sendRecoveryRequest(
                         witnessId, revocationNonce, /* attested= */ false, /* lossAccepted= */ false);
             } else {
-                state.outbox.sendRegistration(witnessId, leaderNonce);
+                state.outbox.sendRegistration(witnessId, leaderNonce, /* shutDown= */ false);
             }
         }
         return nextSendNanos;
+    }
+
+    private void clearRegistration() {
+        witnessId = NO_NODE;
+        excludedId = NO_NODE;
+        revoking = false;
+        overridden = false;
     }
 
     private void startRevocation() {
@@ -143,7 +179,7 @@ final class WitnessRegistration {
 
     private boolean hasRegisteredVoters() {
         Configuration configuration = state.log.getConfiguration();
-        return isOneOfThreeVoters() && configuration.isVoter(witnessId) && configuration.isVoter(excludedId);
+        return canContinueAmong(configuration.voters(), state.nodeId, witnessId) && configuration.isVoter(excludedId);
     }
 
     private boolean isOneOfThreeVoters() {

@@ -1,6 +1,7 @@
 package dev.mulberry.raft;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +16,37 @@ final class WitnessRegistry {
     /** What a replica's successor must assume that it had voted in and acknowledged. */
     record Bound(long term, EntryId position) {}
 
-    private record Registration(long incarnation, long term, SnapshotMetadata durablePrefix, OptionalLong successor) {}
+    private record Registration(
+            long incarnation, long term, SnapshotMetadata durablePrefix, boolean shutDown, OptionalLong successor) {
+        List<Integer> getVoters() {
+            return durablePrefix.configuration().voters();
+        }
+    }
 
     private final ReplicaState state;
     private final Map<Integer, Registration> registrationsByNodeId = new HashMap<>();
     private @Nullable Configuration checkedConfiguration;
+    private int checkedLeaderId = RaftGroup.NO_NODE;
 
     WitnessRegistry(ReplicaState state) {
         this.state = state;
     }
 
-    void addRegistration(int nodeId, long incarnation, long term, SnapshotMetadata durablePrefix) {
-        registrationsByNodeId.put(nodeId, new Registration(incarnation, term, durablePrefix, OptionalLong.empty()));
-        checkedConfiguration = null;
+    void addRegistration(int nodeId, long incarnation, long term, SnapshotMetadata durablePrefix, boolean shutDown) {
+        Registration registration = new Registration(incarnation, term, durablePrefix, shutDown, OptionalLong.empty());
+        // During a change of voters, only its own registration proves that this replica has followed no third leader.
+        if (hasSameThreeVoters(registration) || state.registration.getRequiredVoterId() == nodeId) {
+            registrationsByNodeId.put(nodeId, registration);
+            checkedConfiguration = null;
+        } else {
+            registrationsByNodeId.computeIfPresent(nodeId, (_, held) -> held.incarnation == incarnation ? held : null);
+        }
+    }
+
+    /** Returns whether {@code nodeId} has a registration here that no later incarnation has claimed. */
+    boolean hasRegistration(int nodeId) {
+        Registration registration = registrationsByNodeId.get(nodeId);
+        return registration != null && registration.successor.isEmpty();
     }
 
     /**
@@ -49,27 +68,70 @@ final class WitnessRegistry {
                         registration.incarnation,
                         registration.term,
                         registration.durablePrefix,
+                        registration.shutDown,
                         OptionalLong.of(incarnation)));
+        return createBound(registration);
+    }
+
+    /**
+     * Returns a bound for the voter {@code nodeId} if the third voter has shut down with this replica as its witness, and has
+     * not asked since. Every quorum contained one of those two, and the third holds no registration any more.
+     */
+    @Nullable
+    Bound findBoundFromShutdown(int nodeId) {
+        Configuration configuration = state.log.getConfiguration();
+        for (int voterId : configuration.getOtherVoters(nodeId)) {
+            Registration registration = registrationsByNodeId.get(voterId);
+            if (registration != null
+                    && registration.shutDown
+                    && registration.successor.isEmpty()
+                    && hasSameThreeVoters(registration)
+                    && configuration.isVoter(nodeId)) {
+                return createBound(registration);
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Drops each registration whose sender could recover without reaching this replica. It must run before a new configuration
+     * or leader is acknowledged.
+     */
+    void removeObsoleteRegistrations() {
+        Configuration configuration = state.log.getConfiguration();
+        int leaderId = state.getRole().getLeaderId();
+        if (!registrationsByNodeId.isEmpty()
+                && (leaderId != checkedLeaderId || !configuration.equals(checkedConfiguration))) {
+            checkedConfiguration = configuration;
+            checkedLeaderId = leaderId;
+            registrationsByNodeId
+                    .entrySet()
+                    .removeIf(entry -> !hasSameThreeVoters(entry.getValue())
+                            && !isValidDuringReplacement(entry.getKey(), entry.getValue()));
+        }
+    }
+
+    private boolean hasSameThreeVoters(Registration registration) {
+        List<Integer> voters = state.log.getConfiguration().voters();
+        return voters.size() == WitnessRegistration.VOTER_COUNT && voters.equals(registration.getVoters());
+    }
+
+    /** A third leader of four voters could go on to remove this replica without its knowledge. */
+    private boolean isValidDuringReplacement(int nodeId, Registration registration) {
+        List<Integer> voters = state.log.getConfiguration().voters();
+        int leaderId = state.getRole().getLeaderId();
+        return WitnessRegistration.canContinueAmong(voters, nodeId, state.nodeId)
+                && (voters.containsAll(registration.getVoters())
+                        || registration.getVoters().containsAll(voters))
+                && (leaderId == RaftGroup.NO_NODE || leaderId == nodeId || leaderId == state.nodeId);
+    }
+
+    private @Nullable Bound createBound(Registration registration) {
         if (!state.recovery.isRecovered()) {
             return null;
         }
         // Unsynced entries count: both followers can commit one without their leader's disk.
         EntryId ownPosition = state.log.getLastPosition();
         return new Bound(registration.term, EntryId.max(registration.durablePrefix.getPosition(), ownPosition));
-    }
-
-    /**
-     * Drops the registrations made under other voters, after which a recovery need not reach this replica. It must run before a
-     * new configuration is acknowledged.
-     */
-    void removeObsoleteRegistrations() {
-        Configuration configuration = state.log.getConfiguration();
-        if (!registrationsByNodeId.isEmpty() && !configuration.equals(checkedConfiguration)) {
-            checkedConfiguration = configuration;
-            registrationsByNodeId
-                    .values()
-                    .removeIf(registration ->
-                            !registration.durablePrefix.configuration().voters().equals(configuration.voters()));
-        }
     }
 }

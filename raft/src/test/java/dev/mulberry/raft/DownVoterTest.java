@@ -62,7 +62,6 @@ class DownVoterTest {
     }
 
     @Test
-    @ExpectedToFail
     void voterRestartsBetweenAPromotionAndTheRemovalOfTheDownVoter() {
         getNode(3).kill();
         RaftGroup leader = getNode(1).group;

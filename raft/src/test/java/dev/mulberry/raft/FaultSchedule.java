@@ -83,6 +83,10 @@ final class FaultSchedule {
         cluster.nodes.forEach(this::saveBackup);
     }
 
+    void addWeight(Action action, int weight) {
+        actions.addAll(Collections.nCopies(weight, action));
+    }
+
     void run() {
         int maxGapMillis = pickElement(witnessed ? List.of(100, 400, 800) : List.of(3, 30, 100));
         for (int step = 0; step < STEP_COUNT; step++) {

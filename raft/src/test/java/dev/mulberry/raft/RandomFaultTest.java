@@ -42,19 +42,31 @@ class RandomFaultTest {
     }
 
     @Test
+    void staysSafeWhileRegisteredReplicasReplaceVoters() {
+        runSeeds(
+                FIRST_SEED,
+                Math.ceilDiv(SEED_COUNT, 4),
+                /* witnessed= */ true,
+                schedule -> schedule.addWeight(FaultSchedule.Action.MEMBERSHIP, 30));
+    }
+
+    @Test
     void catchesAnAcknowledgementBeforeTheSync() {
-        assertThatThrownBy(
-                        () -> runSeeds(0, DEFAULT_SEED_COUNT, /* witnessed= */ false, node -> node.syncSkipped = true))
+        assertThatThrownBy(() -> runSeeds(
+                        0,
+                        DEFAULT_SEED_COUNT,
+                        /* witnessed= */ false,
+                        schedule -> schedule.cluster.nodes.forEach(node -> node.syncSkipped = true)))
                 .rootCause()
                 .hasMessageFindingMatch("committed entry lost|second leader");
     }
 
     private static Map<String, Long> runSeeds(
-            long firstSeed, int seedCount, boolean witnessed, Consumer<TestNode> prepareNode) {
+            long firstSeed, int seedCount, boolean witnessed, Consumer<FaultSchedule> prepareSchedule) {
         Map<String, Long> eventCounts = new TreeMap<>();
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
             FaultSchedule schedule = new FaultSchedule(seed, witnessed);
-            schedule.cluster.nodes.forEach(prepareNode);
+            prepareSchedule.accept(schedule);
             try {
                 schedule.run();
             } catch (AssertionError | RuntimeException error) {
