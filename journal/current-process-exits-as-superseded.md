@@ -8,9 +8,14 @@ clock while its peers were paused for 70 s. When they resumed, it exited with 70
 **Fix.** The limit does not apply to the first table that a process receives. Until then it has exchanged no message in its site, so
 it is equivalent to a process that has just started.
 
-**Open.** A table that is delayed by more than the time between the two starts makes the predecessor look like a later process.
-The node exits with 70, and recovers at its next start. Ignoring the start times at the first contact was rejected on paper: it
-is safe only if no message precedes the first table, which the fence cannot check.
+**A delayed table.** A table that is delayed by more than the time between the two starts makes the predecessor look like a later process.
+The node exited with 70, and recovered at its next start. We first rejected a tolerance at the first contact, because it is safe
+only if no message precedes the first table. But the transport ensures that: a connection exists only after its hello's table is
+merged. So a process now takes another for its predecessor if its first table puts that start less than 60 s after its own.
+
+**Open.** The first peer has restarted too and knows no predecessor, and a later table is delayed in that way. The process receives
+the same bytes at the same time in a second run, in which the table is prompt and a successor really started 1 s after it. There, both
+may have acknowledged entries, so it must recover again, which is what the exit and restart do.
 
 **Test.** `ProcessFenceTest`.
 

@@ -25,6 +25,12 @@ public final class ProcessFence {
      */
     private static final long MAX_UPTIME_FOR_RAISE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /**
+     * A delayed table makes a predecessor seem to have started later than it did. The first table may err by this much, which
+     * exceeds a handshake's timeout. That is safe because a connection carries no message before its table is merged.
+     */
+    private static final long MAX_FIRST_TABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private final int localNodeId;
     private final TimeSource timeSource;
     private final long startNanos;
@@ -78,14 +84,18 @@ public final class ProcessFence {
     private void mergeRow(Row row, long nowNanos) {
         if (row.nodeId() != localNodeId) {
             putRow(row);
-        } else if (row.startNanos() < startNanos
-                && (!hasMetPeer || nowNanos - startNanos < MAX_UPTIME_FOR_RAISE_NANOS)
-                && !localProcessSuperseded) {
+        } else if (isPredecessor(row, nowNanos) && !localProcessSuperseded) {
             // This process is the later one, and the wall clock was set back between the two starts.
-            putRow(new Row(localNodeId, row.generation() + (startNanos - row.startNanos()), startNanos));
+            putRow(new Row(localNodeId, row.generation() + Math.max(1, startNanos - row.startNanos()), startNanos));
         } else {
             localProcessSuperseded = true;
         }
+    }
+
+    private boolean isPredecessor(Row row, long nowNanos) {
+        return hasMetPeer
+                ? row.startNanos() < startNanos && nowNanos - startNanos < MAX_UPTIME_FOR_RAISE_NANOS
+                : row.startNanos() < startNanos + MAX_FIRST_TABLE_DELAY_NANOS;
     }
 
     /** Publishes the row before the generation, so that nothing that follows from the new generation overtakes the table. */

@@ -51,10 +51,24 @@ class ProcessFenceTest implements TimeSource {
     }
 
     @Test
-    @ExpectedToFail
     void delayedTableDoesNotSupersedeTheLatestProcess() {
         ProcessFence process = restartAfterClockStep();
         GenerationTable table = peer.getTable();
+        monotonicNanos += TimeUnit.SECONDS.toNanos(3);
+
+        process.mergeTable(table);
+
+        assertThat(process.isLocalProcessSuperseded()).isFalse();
+        assertThat(process.getTable().getGeneration(NODE_ID)).isGreaterThan(table.getGeneration(NODE_ID));
+    }
+
+    /** The process may have acknowledged entries, and cannot tell this table from a prompt one about a successor. */
+    @Test
+    @ExpectedToFail
+    void delayedTableDoesNotSupersedeAProcessWhoseFirstPeerHadForgottenItsPredecessor() {
+        ProcessFence process = restartAfterClockStep();
+        GenerationTable table = peer.getTable();
+        process.mergeTable(new ProcessFence(PEER_ID + 1, this).getTable());
         monotonicNanos += TimeUnit.SECONDS.toNanos(3);
 
         process.mergeTable(table);
