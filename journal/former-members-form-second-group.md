@@ -8,10 +8,14 @@ alone waited for nodes that no longer existed. Three formed second groups, and a
 **Fix.** Without a recovered majority, the survey asks every node of the site, so a current member answers with the removal. A
 group whose voters have all restarted waits 1.1 s for those answers.
 
-**Rejected.** Waiting without limit would stop a restarted site for any listed node that is down. So if every current member is
-unreachable for that time, while a majority of the former ones has stale disks, a second group still forms. That exceeds the
-minority of stale disks, and `status` reports it.
+**That was not enough.** We had rejected a wait without limit, because any listed node that is down would stop a restarted site. So a
+second group still formed if no current member answered within 1.1 s. But a later group can hide only behind a majority of its own. The
+survey now waits without limit while two non-voters are silent (three for groups of five), and 1.1 s for fewer. A shorter wait is not
+possible: former members that are cut off from the current ones see the same as current members beside spare nodes that are down.
+
+**Limit.** A node asks only those in its cluster file. Former members that also have an old cluster file are a site restored from a backup.
 
 **Test.** `FormerMemberTest`.
 
-**Cost.** A site that restarts as a whole with a node down recovers about 1.3 s later.
+**Cost.** A group whose voters have all restarted recovers about 1.3 s later with one other node down. With two down, it waits until one
+returns or leaves the cluster file, or until a majority of its voters is attested. Sites of three or four nodes never wait for that.

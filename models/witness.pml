@@ -81,8 +81,9 @@ inline complete_survey(i) {
     clear_round(i)
 }
 
+/* A replica accepts none during its survey, which the sender's successor could bypass after a shutdown. */
 inline add_registration(j, i, content) {
-    registry[PAIR(j, i)] = content;
+    registry[PAIR(j, i)] = (phase[j] == ASKING -> ABSENT : content);
     shut_down[PAIR(j, i)] = false;
     claimed[PAIR(j, i)] = false
 }
@@ -119,7 +120,7 @@ inline change_incarnation(i, j) {
 
 inline shut_down_with(i, j) {
     add_registration(j, i, WITHOUT_PROMISE + HAS(durable, i));
-    shut_down[PAIR(j, i)] = true;
+    shut_down[PAIR(j, i)] = phase[j] != ASKING;
     witness[j] = (witness[j] == i -> NONE : witness[j])
 }
 

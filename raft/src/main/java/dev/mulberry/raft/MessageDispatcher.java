@@ -189,7 +189,8 @@ final class MessageDispatcher {
         SnapshotMetadata prefix = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
         boolean current = registration.witnessNonce() == state.fence.getNonce()
                 || registration.witnessRecoveryEpoch() == state.fence.getRecoveryEpoch();
-        if (prefix != null && current) {
+        // Until this replica has asked its own witness, the sender's successor can recover without reaching it.
+        if (prefix != null && current && !(state.getRole() instanceof Recovering)) {
             boolean shutDown = registration.shutDown() != 0;
             state.registry.addRegistration(senderId, registration.incarnation(), registration.term(), prefix, shutDown);
             if (shutDown) {

@@ -106,7 +106,7 @@ final class SiteDiagnosis {
                 switch (replica.waitReason()) {
                     case RECOVERY_ANSWERS ->
                         "wait for " + String.join(" and ", replica.awaitedNodes())
-                                + ". Start the missing nodes."
+                                + ". Start the missing nodes, or delete from the cluster file any whose `node remove` has finished."
                                 + (replica.logLost()
                                         ? ""
                                         : " If they are lost, and this disk is certainly no old copy, run `"

@@ -101,7 +101,7 @@ final class ReplicaPlanner {
             if (!site.lacksVoters(group)
                     && site.getNode(departingId).needsEvacuation()
                     && !group.upToDateNodeIds().contains(departingId)) {
-                // While a group has a surplus voter that is down, no other voter can recover from a restart.
+                // While a group has a surplus voter that is down, a second failure stops it.
                 steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
             }
         }
