@@ -44,6 +44,7 @@
     <field name="quantity" id="6" type="int64"/>
     <field name="minQuantity" id="7" type="int64"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32"/>
+    <field name="replacedRequestId" id="9" type="int64" sinceVersion="5" description="If positive, the posting that this one replaces"/>
   </sbe:message>
 
   <!-- Changes the price or the lifetime total of a posting; 0 keeps a value. -->
@@ -68,6 +69,7 @@
     <field name="minQuantity" id="8" type="int64"/>
     <field name="quotaWaitMillis" id="9" type="int32"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="4"/>
+    <field name="replacedTimestamp" id="11" type="int64" sinceVersion="5" description="If positive, when the order that this one replaces was accepted"/>
   </sbe:message>
 
   <!-- Cancels a posting or an order of any site. -->

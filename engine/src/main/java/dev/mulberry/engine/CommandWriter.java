@@ -77,7 +77,13 @@ public final class CommandWriter {
                 .quantity(quantity)
                 .minQuantity(minQuantity)
                 .suspendAfterSilenceMillis(suspendAfterSilenceMillis)
+                .replacedRequestId(0)
                 .limit();
+    }
+
+    /** Makes the posting that was just written a replacement. */
+    public void setReplacedRequestId(long replacedRequestId) {
+        postEncoder.replacedRequestId(replacedRequestId);
     }
 
     public int writeAmend(
@@ -140,7 +146,13 @@ public final class CommandWriter {
                 .minQuantity(minQuantity)
                 .quotaWaitMillis(quotaWaitMillis)
                 .priceProtectionBps(priceProtectionBps)
+                .replacedTimestamp(0)
                 .limit();
+    }
+
+    /** Makes the order that was just written a replacement. */
+    public void setReplacedTimestamp(long replacedTimestamp) {
+        orderEncoder.replacedTimestamp(replacedTimestamp);
     }
 
     public int writeCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {

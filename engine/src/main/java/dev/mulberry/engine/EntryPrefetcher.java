@@ -129,7 +129,8 @@ final class EntryPrefetcher {
             scanOrder(entry, body);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID && bodyLength >= AmendCommandDecoder.BLOCK_LENGTH) {
             scanAmend(entry, body);
-        } else if (templateId == PostCommandDecoder.TEMPLATE_ID && bodyLength >= PostCommandDecoder.BLOCK_LENGTH) {
+        } else if (templateId == PostCommandDecoder.TEMPLATE_ID
+                && bodyLength >= PostCommandDecoder.replacedRequestIdEncodingOffset()) {
             scanPost(entry, body);
         } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && bodyLength >= CancelCommandDecoder.BLOCK_LENGTH) {
             scanCancel(entry, body);

@@ -244,9 +244,10 @@ final class EntryProcessor {
     private boolean applyRequest(int templateId, DirectBuffer entry, int offset, int length) {
         int bodyOffset = offset + HEADER_BYTES;
         switch (templateId) {
-            case OrderCommandDecoder.TEMPLATE_ID -> intake.applyOrder(entry, bodyOffset, header.version());
+            case OrderCommandDecoder.TEMPLATE_ID ->
+                intake.applyOrder(entry, bodyOffset, length - HEADER_BYTES, header.version());
             case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset);
-            case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset);
+            case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset, length - HEADER_BYTES);
             case CancelCommandDecoder.TEMPLATE_ID -> intake.applyCancel(entry, bodyOffset);
             case MassCancelCommandDecoder.TEMPLATE_ID ->
                 intake.applyMassCancel(entry, bodyOffset, length - HEADER_BYTES);
@@ -299,12 +300,12 @@ final class EntryProcessor {
 
     private int getBlockLength(int templateId) {
         return switch (templateId) {
-            case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.BLOCK_LENGTH;
+            case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.replacedRequestIdEncodingOffset();
             case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.BLOCK_LENGTH;
             case OrderCommandDecoder.TEMPLATE_ID ->
                 header.version() < OrderCommandDecoder.priceProtectionBpsSinceVersion()
                         ? OrderCommandDecoder.priceProtectionBpsEncodingOffset()
-                        : OrderCommandDecoder.BLOCK_LENGTH;
+                        : OrderCommandDecoder.replacedTimestampEncodingOffset();
             case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
             case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;

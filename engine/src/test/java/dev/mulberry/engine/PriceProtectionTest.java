@@ -84,7 +84,9 @@ class PriceProtectionTest extends ThreeSiteFixture {
                 .version(3)
                 .blockLength(OrderCommandEncoder.priceProtectionBpsEncodingOffset());
 
-        a.commit(length - OrderCommandEncoder.priceProtectionBpsEncodingLength());
+        a.commit(length
+                - OrderCommandEncoder.priceProtectionBpsEncodingLength()
+                - OrderCommandEncoder.replacedTimestampEncodingLength());
 
         assertThat(a.sumFills(ORDER_ID)).isEqualTo(expectedQuantity);
     }

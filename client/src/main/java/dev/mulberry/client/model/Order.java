@@ -7,7 +7,12 @@ import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
 import java.util.Objects;
 
-/** A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price protection. */
+/**
+ * A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price protection.
+ *
+ * @param replacedTimestamp the timestamp of the first report of a cancelled order that this one replaces, or 0. A mass cancel
+ *     that would have ended that order rejects this one
+ */
 public record Order(
         long requestId,
         Instrument instrument,
@@ -17,12 +22,37 @@ public record Order(
         long minQuantity,
         TimeInForce timeInForce,
         int quotaWaitMillis,
-        int priceProtectionBps)
+        int priceProtectionBps,
+        long replacedTimestamp)
         implements Request {
     public Order {
         Objects.requireNonNull(instrument, "instrument");
         Objects.requireNonNull(side, "side");
         Objects.requireNonNull(timeInForce, "timeInForce");
+    }
+
+    /** Creates an order that replaces none. */
+    public Order(
+            long requestId,
+            Instrument instrument,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            TimeInForce timeInForce,
+            int quotaWaitMillis,
+            int priceProtectionBps) {
+        this(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                priceProtectionBps,
+                /* replacedTimestamp= */ 0);
     }
 
     /** Creates an order with the default price protection. */
@@ -104,6 +134,7 @@ public record Order(
                 newMinQuantity,
                 newTimeInForce,
                 newWaitMillis,
-                newProtectionBps);
+                newProtectionBps,
+                replacedTimestamp);
     }
 }

@@ -5,7 +5,12 @@ import dev.mulberry.protocol.Side;
 import java.time.Duration;
 import java.util.Objects;
 
-/** A dealer's firm offer or bid. Its {@code requestId} names the posting from then on. */
+/**
+ * A dealer's firm offer or bid. Its {@code requestId} names the posting from then on.
+ *
+ * @param replacedRequestId a posting whose cancel was sent just before, or 0. If this one repeats its open terms, it keeps its
+ *     time priority
+ */
 public record Post(
         long requestId,
         Instrument instrument,
@@ -13,11 +18,32 @@ public record Post(
         long price,
         long quantity,
         long minQuantity,
-        int suspendAfterSilenceMillis)
+        int suspendAfterSilenceMillis,
+        long replacedRequestId)
         implements Request {
     public Post {
         Objects.requireNonNull(instrument, "instrument");
         Objects.requireNonNull(side, "side");
+    }
+
+    /** Creates a posting that replaces none. */
+    public Post(
+            long requestId,
+            Instrument instrument,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            int suspendAfterSilenceMillis) {
+        this(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                suspendAfterSilenceMillis,
+                /* replacedRequestId= */ 0);
     }
 
     public static Post offer(long requestId, Instrument instrument, long price, long quantity) {
@@ -30,11 +56,27 @@ public record Post(
 
     /** Sets the smallest quantity of one fill. */
     public Post withMinQuantity(long newMinQuantity) {
-        return new Post(requestId, instrument, side, price, quantity, newMinQuantity, suspendAfterSilenceMillis);
+        return new Post(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                newMinQuantity,
+                suspendAfterSilenceMillis,
+                replacedRequestId);
     }
 
     /** Makes another site stop filling the posting once it has not heard from the home site for {@code silence}. */
     public Post withSuspendAfterSilence(Duration silence) {
-        return new Post(requestId, instrument, side, price, quantity, minQuantity, Math.toIntExact(silence.toMillis()));
+        return new Post(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                Math.toIntExact(silence.toMillis()),
+                replacedRequestId);
     }
 }

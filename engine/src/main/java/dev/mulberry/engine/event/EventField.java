@@ -34,7 +34,7 @@ public enum EventField {
     INCARNATION,
     /** The custodian's reserve epoch. */
     EPOCH,
-    /** The timestamp of the order that needs quota. The older order wins contended quota. */
+    /** A posting's time priority, or the timestamp of the order that needs quota. The older order wins contended quota. */
     PRIORITY_TIMESTAMP,
     QUANTITY_A,
     QUANTITY_B,

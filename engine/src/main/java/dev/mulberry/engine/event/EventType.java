@@ -59,6 +59,8 @@ public enum EventType {
             QUANTITY_A,
             QUANTITY_B,
             QUANTITY_C),
+    /** The posting of the preceding POSTED takes the time priority of the one that it replaces. It is not reported. */
+    PRIORITY_INHERITED(60, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, PRIORITY_TIMESTAMP),
     /** A trade from the origin's share. The filled and remaining quantities are the order's; 0 remaining ends it. */
     FILL(
             4,

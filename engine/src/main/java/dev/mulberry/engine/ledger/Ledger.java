@@ -41,6 +41,11 @@ final class Ledger {
                 pending.applyAcknowledgement(origin);
             }
             case POSTED -> applyPosted(origin, event);
+            case PRIORITY_INHERITED -> {
+                int posting = requirePosting(event, event.getAccountId(), event.getRequestId(), origin);
+                postings.repositionPosting(
+                        posting, postings.getPrice(posting), event.get(EventField.PRIORITY_TIMESTAMP));
+            }
             case LOT_SIZE_SET ->
                 escrow.getLots().setLoggedLotSize(origin, event.getInstrumentId(), event.getInt(EventField.QUANTITY));
             case REPRICED, AMENDED -> applyAmended(origin, event);

@@ -71,6 +71,11 @@ public final class Withdrawals {
                 && (isExpiredByClose(timestamp) || findOrderScope(accountId, instrumentId, timestamp) != NO_ROW);
     }
 
+    /** Returns whether a mass cancel, swept or not, covers an order that this site accepted at {@code timestamp}. */
+    public boolean hasCoveredOrder(int accountId, int instrumentId, long timestamp) {
+        return searchScopes(accountId, instrumentId, localSite, timestamp, /* onlyIfAcceptedHere= */ false) != NO_ROW;
+    }
+
     /** Returns a scope of the posting's account that covers it, or {@code NO_ROW}. */
     public int findPostingScope(int posting, boolean onlyIfAcceptedHere) {
         return findCoveringScope(
@@ -136,9 +141,12 @@ public final class Withdrawals {
 
     private int findCoveringScope(
             int accountId, int instrumentId, int site, long timestamp, boolean onlyIfAcceptedHere) {
-        if (!isUnswept(accountId)) {
-            return NO_ROW;
-        }
+        return isUnswept(accountId)
+                ? searchScopes(accountId, instrumentId, site, timestamp, onlyIfAcceptedHere)
+                : NO_ROW;
+    }
+
+    private int searchScopes(int accountId, int instrumentId, int site, long timestamp, boolean onlyIfAcceptedHere) {
         int scope = scopes.findScope(accountId, instrumentId);
         if (scopes.coversEvent(scope, site, timestamp, onlyIfAcceptedHere)) {
             return scope;

@@ -29,6 +29,11 @@ final class Request {
 
     int priceProtectionBps;
 
+    /** See {@link Replacements}. */
+    long replacedRequestId;
+
+    long replacedTimestamp;
+
     /** See {@link EventField#AGE_MILLIS}. */
     long ageMillis;
 
@@ -50,6 +55,8 @@ final class Request {
         minQuantity = 0;
         timeoutMillis = 0;
         priceProtectionBps = 0;
+        replacedRequestId = 0;
+        replacedTimestamp = 0;
         ageMillis = 0;
         forwarder = 0;
         pendingTimestamp = NOT_PENDING;

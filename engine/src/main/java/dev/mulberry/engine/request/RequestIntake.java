@@ -45,6 +45,7 @@ public final class RequestIntake {
     private final WaitingOrders orders;
     private final OrderProcessor orderProcessor;
     private final Lifecycle lifecycle;
+    private final Replacements replacements;
 
     public RequestIntake(
             ShardState state,
@@ -62,9 +63,10 @@ public final class RequestIntake {
         this.orders = orders;
         this.orderProcessor = orderProcessor;
         this.lifecycle = lifecycle;
+        replacements = new Replacements(state, log);
     }
 
-    public void applyPost(DirectBuffer buffer, int offset) {
+    public void applyPost(DirectBuffer buffer, int offset, int length) {
         postDecoder.wrap(buffer, offset, PostCommandDecoder.BLOCK_LENGTH, PostCommandDecoder.SCHEMA_VERSION);
         request.reset(postDecoder.accountId(), postDecoder.requestId(), postDecoder.instrumentId(), 0);
         request.side = postDecoder.side();
@@ -72,11 +74,14 @@ public final class RequestIntake {
         request.quantity = postDecoder.quantity();
         request.minQuantity = postDecoder.minQuantity();
         request.timeoutMillis = postDecoder.suspendAfterSilenceMillis();
+        if (length >= PostCommandDecoder.BLOCK_LENGTH && hasReplacementRules()) {
+            request.replacedRequestId = postDecoder.replacedRequestId();
+        }
         logLotSize();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
-    public void applyOrder(DirectBuffer buffer, int offset, int schemaVersion) {
+    public void applyOrder(DirectBuffer buffer, int offset, int length, int schemaVersion) {
         orderDecoder.wrap(buffer, offset, OrderCommandDecoder.BLOCK_LENGTH, schemaVersion);
         request.reset(orderDecoder.accountId(), orderDecoder.requestId(), orderDecoder.instrumentId(), 0);
         request.side = orderDecoder.side();
@@ -86,6 +91,9 @@ public final class RequestIntake {
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         request.priceProtectionBps = orderDecoder.priceProtectionBps();
+        if (length >= OrderCommandDecoder.BLOCK_LENGTH && hasReplacementRules()) {
+            request.replacedTimestamp = orderDecoder.replacedTimestamp();
+        }
         order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
         if (RequestRules.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
             orderProcessor.reviewAfterResume(request.instrumentId);
@@ -234,6 +242,10 @@ public final class RequestIntake {
         }
     }
 
+    private boolean hasReplacementRules() {
+        return state.controls().getRulesVersion() >= Replacements.FIRST_RULES_VERSION;
+    }
+
     private boolean hasWithdrawalRules() {
         return state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION;
     }
@@ -311,8 +323,9 @@ public final class RequestIntake {
 
     private void runRequest(int templateId, boolean cancelledInAdvance) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
+            replacements.recordPriority(request);
             lifecycle.getCancels().startCancel(request);
-        } else if (cancelledInAdvance) {
+        } else if (cancelledInAdvance || replacements.isWithdrawn(request)) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().startAmend(request);
@@ -371,6 +384,7 @@ public final class RequestIntake {
                 .set(EventField.SUSPEND_AFTER_MILLIS, request.timeoutMillis);
         policies.splitPosting(book, posted);
         log.append(posted);
+        replacements.inheritPriority(request);
     }
 
     private void deferCancel(int kind) {

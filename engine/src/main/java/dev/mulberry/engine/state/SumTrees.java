@@ -30,6 +30,10 @@ public final class SumTrees {
         return nodes.getMajorKey(nodes.getLeafEntry(row));
     }
 
+    public long getMinorKey(int row) {
+        return nodes.getMinorKey(nodes.getLeafEntry(row));
+    }
+
     public long getTotal(int tree, int weight) {
         return nodes.getWeight(getRoot(tree), weight);
     }
