@@ -1,5 +1,8 @@
 package dev.mulberry.fix.store;
 
+import org.sqlite.SQLiteErrorCode;
+import dev.mulberry.storage.CorruptDataException;
+import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Database implements AutoCloseable {
     /**
      * Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. Version 3 has no quotes, and one message in
-     * each row. Version 4 stores no answer with a request, and no end time with an order.
+     * each row. Version 4 stores no answer with a request, and no end time with an order, and has no
+     * {@link MirrorTables}.
      */
     private static final int FORMAT_VERSION = 5;
 
@@ -45,19 +49,29 @@ public final class Database implements AutoCloseable {
         T readRow(ResultSet row) throws SQLException, IOException;
     }
 
-    private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
+    /** @param mirror null if the statement names no table of the gateway */
+    private record StatementPair(PreparedStatement primary, @Nullable PreparedStatement mirror) {}
 
+    private final Map<String, StatementPair> statementsBySql = new HashMap<>();
+
+    private final Path file;
+    private final boolean readOnly;
     private final Connection connection;
 
     /** QuickFIX/J logs and swallows some exceptions, so a failure is remembered until it can prevent the commit. */
     private @Nullable IllegalStateException failure;
 
-    private Database(Path file, boolean autoCommit) throws IOException {
+    private Database(Path file, boolean readOnly) throws IOException {
+        this.file = file;
+        this.readOnly = readOnly;
+        if (Files.exists(getDamageFile())) {
+            throw new CorruptDataException(Files.readString(getDamageFile()));
+        }
         try {
             connection = DriverManager.getConnection(
                     "jdbc:sqlite:" + file.toUri()
                             + "?journal_mode=WAL&synchronous=FULL&fullfsync=true&cache_size=-65536&jdbc.get_generated_keys=false");
-            connection.setAutoCommit(autoCommit);
+            connection.setAutoCommit(false);
         } catch (SQLException e) {
             throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
         }
@@ -65,25 +79,32 @@ public final class Database implements AutoCloseable {
 
     /** Creates or upgrades {@code file}. A transaction is always open, and {@link #commit} makes it durable, the upgrade included. */
     static Database openForWriting(Path file) throws IOException {
-        Database database = new Database(file, /* autoCommit= */ false);
-        int version =
-                database.queryRows(row -> row.getInt(1), "PRAGMA user_version").getFirst();
-        if (version > FORMAT_VERSION) {
+        Database database = new Database(file, /* readOnly= */ false);
+        try {
+            database.upgradeSchema();
+        } catch (IOException | RuntimeException e) {
             database.close();
+            throw e;
+        }
+        return database;
+    }
+
+    private void upgradeSchema() throws IOException {
+        int version = queryRows(row -> row.getInt(1), "PRAGMA user_version").getFirst();
+        if (version > FORMAT_VERSION) {
             throw new IOException(file + " has format version " + version + ", expected at most " + FORMAT_VERSION);
         }
-        if (version == 0) {
-            SCHEMA.forEach(database::update);
+        if (queryRows(_ -> true, MirrorTables.EXISTENCE_QUERY).isEmpty()) {
+            SCHEMA.forEach(sql -> update(version == 0 ? sql : MirrorTables.rewriteStatement(sql)));
+            update(QUOTES_SCHEMA);
+            MirrorTables.listCopyStatements().forEach(this::update);
         }
-        database.update(QUOTES_SCHEMA);
-
-        database.update("PRAGMA user_version = " + FORMAT_VERSION);
-        return database;
+        update("PRAGMA user_version = " + FORMAT_VERSION);
     }
 
     /** Each query sees the latest commit. */
     static Database openForReading(Path file) throws IOException {
-        return new Database(file, /* autoCommit= */ true);
+        return new Database(file, /* readOnly= */ true);
     }
 
     static String formatJson(Object value) {
@@ -101,17 +122,23 @@ public final class Database implements AutoCloseable {
     /** Returns the number of changed rows. */
     int update(String sql, Object... parameters) {
         try {
-            return prepareStatement(sql, parameters).executeUpdate();
+            StatementPair statements = prepareStatements(sql);
+            int rowCount = bindParameters(statements.primary(), parameters).executeUpdate();
+            if (statements.mirror() != null) {
+                MirrorTables.requireEqual(rowCount, bindParameters(statements.mirror(), parameters).executeUpdate());
+            }
+            return rowCount;
         } catch (SQLException e) {
             throw recordFailure(e);
         }
     }
 
     public <T> List<T> queryRows(RowReader<T> reader, String sql, Object... parameters) {
-        try (ResultSet rows = prepareStatement(sql, parameters).executeQuery()) {
-            List<T> values = new ArrayList<>();
-            while (rows.next()) {
-                values.add(reader.readRow(rows));
+        try {
+            List<T> values = readRows(reader, prepareStatements(sql), parameters);
+            if (readOnly) {
+                // Ends the snapshot that both statements have read.
+                connection.commit();
             }
             return values;
         } catch (SQLException | IOException e) {
@@ -153,20 +180,58 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private PreparedStatement prepareStatement(String sql, Object[] parameters) throws SQLException {
-        PreparedStatement statement = statementsBySql.get(sql);
-        if (statement == null) {
-            statement = connection.prepareStatement(sql);
-            statementsBySql.put(sql, statement);
+    private static <T> List<T> readRows(RowReader<T> reader, StatementPair statements, Object[] parameters)
+            throws SQLException, IOException {
+        PreparedStatement mirror = statements.mirror();
+        try (ResultSet rows = bindParameters(statements.primary(), parameters).executeQuery();
+                ResultSet mirrorRows = mirror == null ? null : bindParameters(mirror, parameters).executeQuery()) {
+            List<T> values = new ArrayList<>();
+            while (mirrorRows == null ? rows.next() : MirrorTables.advanceRows(rows, mirrorRows)) {
+                values.add(reader.readRow(rows));
+            }
+            return values;
         }
+    }
+
+    private StatementPair prepareStatements(String sql) throws SQLException {
+        StatementPair statements = statementsBySql.get(sql);
+        if (statements == null) {
+            statements = new StatementPair(
+                    connection.prepareStatement(sql),
+                    MirrorTables.needsMirror(sql) ? connection.prepareStatement(MirrorTables.rewriteStatement(sql)) : null);
+            statementsBySql.put(sql, statements);
+        }
+        return statements;
+    }
+
+    private static PreparedStatement bindParameters(PreparedStatement statement, Object[] parameters) throws SQLException {
         for (int index = 0; index < parameters.length; index++) {
             statement.setObject(index + 1, parameters[index]);
         }
         return statement;
     }
 
-    private IllegalStateException recordFailure(Exception cause) {
+    private IllegalStateException recordFailure(Exception exception) {
+        Exception cause = exception instanceof SQLException error && error.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
+                ? recordDamage(error)
+                : exception;
         failure = new IllegalStateException("the gateway's database failed: " + cause.getMessage(), cause);
         return failure;
+    }
+
+    /** A later start would not read the damaged page before it accepts logons, so a file tells it. */
+    private CorruptDataException recordDamage(SQLException cause) {
+        String text = file + " is damaged: " + cause.getMessage();
+        CorruptDataException damage = new CorruptDataException(text, cause);
+        try {
+            Files.writeString(getDamageFile(), text);
+        } catch (IOException e) {
+            damage.addSuppressed(e);
+        }
+        return damage;
+    }
+
+    private Path getDamageFile() {
+        return file.resolveSibling(file.getFileName() + "-damaged");
     }
 }

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.store;
 
+import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,6 +49,9 @@ public final class Store implements AutoCloseable {
             reader = addResource(Database.openForReading(file));
         } catch (IOException | RuntimeException e) {
             CloseHelper.quietCloseAll(resources);
+            if (e.getCause() instanceof CorruptDataException damage) {
+                throw damage;
+            }
             throw e;
         }
         transactionNumber = writer.getAppliedNumber() + 1;

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.store;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged directory either opens with every synced transaction, or is refused at every start. */
 @Timeout(120)
@@ -112,7 +112,6 @@ class DamagedDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The pages of sessions.db have no checksums", withExceptions = AssertionError.class)
     void neverReturnsARowThatWasDamagedInTheDatabaseFile() throws Exception {
         writeOrder(PADDING_TRANSACTION_COUNT);
         // Closing the last connection moves the rows from sessions.db-wal into sessions.db.
@@ -123,9 +122,41 @@ class DamagedDirectoryTest {
 
         try {
             assertOpensWhole();
-        } catch (CorruptDataException e) {
+        } catch (CorruptDataException | IllegalStateException e) {
             assertRefused("sessions.db");
         }
+    }
+
+    /** The store is open during the damage, and has not read the page yet. */
+    @ParameterizedTest
+    @CsvSource({"sqlite_autoindex_requests_2, first-buy", "requests, placed"})
+    void failsAQueryThatReadsADamagedIndexOrRowAndRefusesLaterStarts(String treeName, String text) throws Exception {
+        try (Store store = new Store(directory)) {
+            store.addWrite(
+                    new RowKey(Statement.PUT_REQUEST, SESSION, 1L), Statement.PUT_REQUEST, SESSION, 1L, "first-buy", 0L, "placed");
+            StoreFixtures.commitAndWait(store);
+        }
+        new Store(directory).close();
+        Path file = directory.resolve("sessions.db");
+
+        try (Store store = new Store(directory)) {
+            int pageOffset = store.getReader()
+                    .queryRows(
+                            row -> row.getInt(1),
+                            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = ?",
+                            treeName)
+                    .getFirst();
+            flipBit(file, Files.readString(file, ISO_8859_1).indexOf(text, pageOffset));
+
+            assertThatThrownBy(() -> store.getReader()
+                            .queryRows(
+                                    row -> row.getString(1),
+                                    "SELECT json FROM requests WHERE session = ? AND cl_ord_id = 'first-buy'",
+                                    SESSION))
+                    .hasMessageContaining("sessions.db is damaged");
+            assertThatThrownBy(() -> store.commitTransaction(() -> {})).hasMessageContaining("sessions.db is damaged");
+        }
+        assertRefused("sessions.db is damaged");
     }
 
     /** Logs the order as transaction 5, with one end record. */

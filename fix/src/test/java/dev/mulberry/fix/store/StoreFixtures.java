@@ -33,9 +33,9 @@ public final class StoreFixtures {
         return directory;
     }
 
-    /** Reads the database without replaying the redo log. */
+    /** Reads the database without replaying the redo log or committing an upgrade. */
     public static List<Long> listAppliedOrderIds(Path directory) throws IOException {
-        try (Database database = Database.openForReading(directory.resolve("sessions.db"))) {
+        try (Database database = Database.openForWriting(directory.resolve("sessions.db"))) {
             return database.queryRows(row -> row.getLong(1), "SELECT id FROM orders");
         }
     }
