@@ -147,6 +147,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     @Override
+    public void onResendRequested() {
+        Objects.requireNonNull(router).bookFeeds().repeatSnapshots();
+    }
+
+    @Override
     public void onLogoutRequested() {
         confirmLogoutWithin(MAX_LOGOUT_DELAY_MILLIS);
     }

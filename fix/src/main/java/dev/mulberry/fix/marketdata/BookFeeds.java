@@ -77,6 +77,11 @@ public final class BookFeeds {
         }
     }
 
+    /** Sends each subscribed book whole again, because a gap fill may have replaced its snapshot or an increment. */
+    public void repeatSnapshots() {
+        feedsByRequestId.values().forEach(feeds -> feeds.forEach(Feed::scheduleSnapshot));
+    }
+
     private void startFeeds(BookRequest request) throws RequestRefusal {
         if (feedsByRequestId.containsKey(request.id())) {
             throw new RequestRefusal(MDReqRejReason.DUPLICATE_MDREQID, Reason.REQUEST_ID_REUSED, "MDReqID is in use");
@@ -119,6 +124,7 @@ public final class BookFeeds {
         private final CompletableFuture<?> query;
         private @Nullable Book sentBook;
         private boolean stopped;
+        private boolean snapshotScheduled;
 
         Feed(BookRequest request, Instrument instrument) {
             this.request = request;
@@ -160,6 +166,20 @@ public final class BookFeeds {
             sentBookHandler.accept(book);
             if (!request.subscription()) {
                 stopFeed();
+            }
+        }
+
+        private void scheduleSnapshot() {
+            if (sentBook != null && !snapshotScheduled) {
+                snapshotScheduled = true;
+                steps.addTask(estimateHeapBytes(sentBook), PagedTask.of(this::repeatSnapshot));
+            }
+        }
+
+        private void repeatSnapshot() {
+            snapshotScheduled = false;
+            if (!stopped) {
+                output.accept(BookMessages.describeBook(request, Objects.requireNonNull(sentBook)));
             }
         }
 

@@ -39,9 +39,10 @@ record FixOrder(
      * @param sentRepriceId the last amend that was sent for the side, or 0
      * @param appliedRepriceId the last of those that the venue has applied, or 0
      * @param withdrawn whether the dealer has replaced or cancelled the quote
+     * @param rejected whether the gateway has sent its cancel because the venue refused a part of the quote
      */
     @JsonIgnoreProperties("requestedPrice")
-    record QuoteSide(String entryId, long sentRepriceId, long appliedRepriceId, boolean withdrawn) {}
+    record QuoteSide(String entryId, long sentRepriceId, long appliedRepriceId, boolean withdrawn, boolean rejected) {}
 
     enum State {
         PENDING_NEW,
@@ -150,17 +151,17 @@ record FixOrder(
     }
 
     FixOrder withNewQuote(String quoteId, String entryId) {
-        return withQuote(quoteId, new QuoteSide(entryId, 0, 0, /* withdrawn= */ false));
+        return withQuote(quoteId, new QuoteSide(entryId, 0, 0, /* withdrawn= */ false, /* rejected= */ false));
     }
 
     FixOrder withRepriceSent(long amendId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(clOrdId, new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn()));
+        return withQuote(clOrdId, new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn(), side.rejected()));
     }
 
     FixOrder withRepriceApplied(long amendId, String quoteId, String entryId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn()));
+        return withQuote(quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn(), side.rejected()));
     }
 
     private FixOrder withQuote(String quoteId, QuoteSide newQuote) {
@@ -183,11 +184,16 @@ record FixOrder(
         return withQuote(
                 clOrdId,
                 new QuoteSide(
-                        current.entryId(), current.sentRepriceId(), current.appliedRepriceId(), /* withdrawn= */ true));
+                        current.entryId(), current.sentRepriceId(), current.appliedRepriceId(), /* withdrawn= */ true, current.rejected()));
+    }
+
+    FixOrder withQuoteRejected() {
+        QuoteSide side = Objects.requireNonNull(quote);
+        return withQuote(clOrdId, new QuoteSide(side.entryId(), side.sentRepriceId(), side.appliedRepriceId(), side.withdrawn(), /* rejected= */ true));
     }
 
     boolean isCurrentQuote() {
-        return quote != null && !quote.withdrawn() && canFill() && state != State.PENDING_CANCEL;
+        return quote != null && !quote.withdrawn() && !quote.rejected() && canFill() && state != State.PENDING_CANCEL;
     }
 
     private State getAcceptedState() {

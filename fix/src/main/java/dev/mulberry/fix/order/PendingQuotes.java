@@ -151,7 +151,7 @@ final class PendingQuotes {
         for (FixOrder order : listSides(entry)) {
             if (order.isCurrentQuote()
                     && !followsEntry(Objects.requireNonNull(order.quote()).sentRepriceId(), entry)) {
-                venue.cancelOrder(orders.saveOrder(order.withState(FixOrder.State.PENDING_CANCEL)));
+                venue.cancelOrder(orders.saveOrder(order.withQuoteRejected()));
             }
         }
     }

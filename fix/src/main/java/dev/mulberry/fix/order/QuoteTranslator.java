@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import java.util.Objects;
 import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.fix.message.Framing;
 import dev.mulberry.fix.message.InboundFields;
@@ -239,9 +240,11 @@ final class QuoteTranslator {
     private void withdrawSides(List<FixOrder> sides, Change change) {
         for (FixOrder order : sides) {
             if (order.canFill() && order.state() != FixOrder.State.PENDING_CANCEL) {
-                change.requestIds()
-                        .add(venue.sendRequest(
-                                Kind.CANCEL, "", orders.saveOrder(order.withQuoteWithdrawn()), order.terms()));
+                // The end of a rejected side is still reported.
+                if (!Objects.requireNonNull(order.quote()).rejected()) {
+                    orders.saveOrder(order.withQuoteWithdrawn());
+                }
+                change.requestIds().add(venue.sendRequest(Kind.CANCEL, "", order, order.terms()));
             }
         }
     }

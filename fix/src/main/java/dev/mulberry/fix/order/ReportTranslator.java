@@ -270,7 +270,10 @@ final class ReportTranslator {
         if (order.canFill()
                 && order.state() != State.PENDING_CANCEL
                 && (request == null || request.kind() != Kind.REPLACE)) {
-            sendAnswer(changeState(order, State.PENDING_CANCEL, ExecType.PENDING_CANCEL), request, order);
+            OutboundMessage answer = changeState(order, State.PENDING_CANCEL, ExecType.PENDING_CANCEL);
+            if (order.quote() == null || !order.quote().rejected()) {
+                sendAnswer(answer, request, order);
+            }
         }
     }
 

@@ -40,6 +40,9 @@ public final class SessionLayer {
         /** Receives each valid application message once, in sequence. */
         void onApplicationMessage(InboundMessage message);
 
+        /** A resend has been queued, whose gap fills replace the messages that are not stored. */
+        void onResendRequested();
+
         /** Everything before the client's Logout has been received. {@link #confirmLogout} must follow. */
         void onLogoutRequested();
 
@@ -318,6 +321,7 @@ public final class SessionLayer {
             logEvent("resending " + firstSequence + " to " + lastSequence);
             outputSteps.addTask(
                     0, new Resend(sessionId, messages, clock, this::writeMessage, firstSequence, lastSequence));
+            listener.onResendRequested();
         }
     }
 

@@ -151,6 +151,19 @@ class QuoteOutcomeTest {
         session.expectMessages("117=cancel|297=1", "117=repeat|297=1");
     }
 
+    @Test
+    void aQuoteCancelIsNotAnsweredWhileASideOfARejectedQuoteIsLive() {
+        Cancel firstCancel = takeCancel(postBidAndRejectOffer());
+
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=BOND");
+        session.expectMessages();
+
+        session.deliverReport(firstCancel, ReportType.CANCEL_PENDING);
+        session.expectMessages("117=cancel|297=1");
+        session.deliverReport(firstCancel, ReportType.CANCELLED);
+        session.expectMessages("150=4|54=1", "117=quote|297=5");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"55=BOND|48=OTHER", "55=OTHER|48=BOND", "55=BOND|65=WI"})
     void aQuoteWhoseInstrumentIsRefusedWithdrawsThePreviousOne(String instrumentFields) {

@@ -50,7 +50,7 @@ class StoredRecordsTest {
                         13,
                         eventId,
                         booking,
-                        new FixOrder.QuoteSide(text, 14, 27, true)),
+                        new FixOrder.QuoteSide(text, 14, 27, true, true)),
                 FixOrder.createPending(15, text, terms, null).withFill(Prices.parse("100"), 10),
                 new FixRequest(
                         16,

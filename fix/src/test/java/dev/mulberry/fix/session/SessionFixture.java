@@ -169,6 +169,9 @@ final class SessionFixture implements SessionLayer.Listener {
     }
 
     @Override
+    public void onResendRequested() {}
+
+    @Override
     public void onLogoutRequested() {
         layer.confirmLogout();
     }
