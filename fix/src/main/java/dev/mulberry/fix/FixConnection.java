@@ -325,6 +325,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             return;
         }
         if (logon != null) {
+            if (!context.peekSessionState(logon.getSessionId()).messages().isNewSession()) {
+                context.openSessionState(logon.getSessionId()).messages().getRefusedLogons().recordRefusal(logon);
+            }
             writeMessage(logon.formatRefusal(reason, Instant.now()));
         }
         dropConnection(reason);

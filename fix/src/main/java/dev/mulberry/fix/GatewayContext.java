@@ -15,7 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * What the connections of one gateway share. Confined to its event loop.
  *
  * @param connections the logged-on connection of each session
- * @param sessionStates the sessions that have logged on since the start
+ * @param sessionStates the sessions that have logged on at some time, and have sent a Logon since the start
  */
 record GatewayContext(
         FixSettings settings,
@@ -28,7 +28,7 @@ record GatewayContext(
         SerialQueries listQueries,
         Map<SessionId, FixConnection> connections,
         Map<SessionId, SessionState> sessionStates) {
-    /** Returns the one writable state of an authenticated session. */
+    /** Returns the one writable state of a session that is or once was authenticated. */
     SessionState openSessionState(SessionId id) {
         return sessionStates.computeIfAbsent(id, _ -> SessionState.readState(store, id));
     }

@@ -85,15 +85,14 @@ class FixConnectionTest {
         assertThat(channel.isOpen()).isFalse();
     }
 
-    /** Some engines count every Logout as the next message of the session, whatever its MsgSeqNum. */
     @Test
-    void refusesALogonThatContinuesASessionWithoutALogout() {
+    void refusesALogonThatContinuesASessionWithALogout() {
         channel.writeInbound(FixText.frameBody(
                 "35=A|34=7|49=account|52=" + FixText.formatTime(Instant.now()) + "|56=MULBERRY|98=0|108=61|"));
         commitSteps();
 
         String refusal = FixText.validateMessage(channel.<ByteBuf>readOutbound().toString(ISO_8859_1));
-        FixText.assertHasFields(refusal, "35=3|34=1|43=Y|45=7|372=A");
+        FixText.assertHasFields(refusal, "35=5|34=1");
         assertThat(refusal).contains("HeartBtInt of 1 to 60");
         assertThat(channel.outboundMessages()).isEmpty();
         assertThat(channel.isOpen()).isFalse();

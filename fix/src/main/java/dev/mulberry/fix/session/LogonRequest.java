@@ -105,20 +105,9 @@ public final class LogonRequest {
         return sequenceError;
     }
 
-    /**
-     * Formats a refusal outside the session, so that it uses up no sequence number. Some engines count every Logout as the next
-     * message, and would skip a report for each. So a Logon that continues a session gets a Reject that is marked as a duplicate,
-     * which an engine logs and discards.
-     */
+    /** Formats a refusal outside the session, so that it uses up no sequence number. See {@link RefusedLogons}. */
     public String formatRefusal(String reason, Instant now) {
-        OutboundMessage refusal = getSequence() <= 1 || resetsSequences()
-                ? OutboundMessage.ofType(MsgType.LOGOUT)
-                : OutboundMessage.ofType(MsgType.REJECT)
-                        .set(PossDupFlag.FIELD, "Y")
-                        .set(OrigSendingTime.FIELD, Timestamps.formatTimestamp(now.toEpochMilli()))
-                        .set(RefSeqNum.FIELD, getSequence())
-                        .set(RefMsgType.FIELD, MsgType.LOGON);
-        return refusal.set(Text.FIELD, reason).formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
+        return OutboundMessage.ofType(MsgType.LOGOUT).set(Text.FIELD, reason).formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
     }
 
     int getSequence() {

@@ -32,6 +32,15 @@ public final class MessageStore {
         this.recentRows = new RecentRows<>(store, Row::key);
     }
 
+    /** Returns whether no Logon has ever been accepted. */
+    public boolean isNewSession() {
+        return properties.readText(NEXT_SENDER).isEmpty();
+    }
+
+    public RefusedLogons getRefusedLogons() {
+        return new RefusedLogons(properties);
+    }
+
     public int getNextOutboundSequence() {
         return (int) properties.readNumber(NEXT_SENDER, 1);
     }
@@ -50,12 +59,12 @@ public final class MessageStore {
         recentRows.putRow(row);
         store.addWrite(
                 new RowKey(Statement.PUT_MESSAGE, session, row.key()), Statement.PUT_MESSAGE, session, row.key(), text);
-        skipOutboundSequence();
+        skipOutboundSequences(1);
     }
 
-    /** Uses up the next outbound sequence number for a message that is never resent. */
-    void skipOutboundSequence() {
-        properties.writeNumber(NEXT_SENDER, getNextOutboundSequence() + 1L);
+    /** Uses up {@code count} outbound sequence numbers, which a resend covers with a gap fill. */
+    void skipOutboundSequences(int count) {
+        properties.writeNumber(NEXT_SENDER, (long) getNextOutboundSequence() + count);
     }
 
     /**

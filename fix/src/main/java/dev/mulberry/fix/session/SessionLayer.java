@@ -62,6 +62,11 @@ public final class SessionLayer {
     private static final int LOGOUT_GAP_TIMEOUT_SECONDS = 10;
     private static final int MAX_LOGGED_EVENTS_PER_SECOND = 10;
 
+    /** Keeps a first Logon with a very high MsgSeqNum from using up the gateway's numbers. */
+    private static final int MAX_FIRST_LOGON_REFUSAL_COUNT = 1_000_000;
+
+    private static final int MAX_PADDING_HEARTBEAT_COUNT = 1_000;
+
     private final SessionId sessionId;
     private final MessageStore messages;
     private final InboundGap gap;
@@ -76,11 +81,18 @@ public final class SessionLayer {
     private int secondsSinceReceived;
     private int loggedEventCount;
     private boolean testRequestSent;
+    private boolean awaitsFirstMessage = true;
 
     /** The MsgSeqNum of a Logout that has not been passed to the listener, or 0. */
     private int logoutSequence;
 
     private boolean logoutSent;
+
+    /** The MsgSeqNum of the gateway's Logon. */
+    private int logonSequence;
+
+    /** How many messages the client may have skipped, until its first message shows where. See {@link RefusedLogons}. */
+    private int skippedMessageCount;
 
     public SessionLayer(
             SessionId sessionId,
@@ -105,6 +117,13 @@ public final class SessionLayer {
             gap.clear();
         }
         heartbeatSeconds = logon.getHeartbeatSeconds();
+        logonSequence = messages.getNextOutboundSequence();
+        int gapLength = logon.getSequence() - messages.getNextInboundSequence();
+        // Nothing is stored for an account before its first logon, so its refusals are not counted.
+        int skippedCount = messages.isNewSession()
+                ? Math.min(gapLength, MAX_FIRST_LOGON_REFUSAL_COUNT)
+                : messages.getRefusedLogons().countSkippedSequences(gapLength);
+        skippedMessageCount = messages.getRefusedLogons().mayHaveBeenCounted(logon) ? skippedCount : 0;
         sendMessage(beginSessionMessage(MsgType.LOGON)
                 .set(EncryptMethod.FIELD, EncryptMethod.NONE_OTHER)
                 .set(HeartBtInt.FIELD, heartbeatSeconds)
@@ -114,6 +133,7 @@ public final class SessionLayer {
         } else {
             messages.setNextInboundSequence(logon.getSequence() + 1);
         }
+        padOutboundSequence(logonSequence + skippedCount);
     }
 
     /** Consumes one message. The returned task consumes the queued ones that are in sequence after it, and must run next. */
@@ -133,20 +153,16 @@ public final class SessionLayer {
         } else if (!logoutSent) {
             sequenceMessage(message);
         }
-        return this::processQueuedMessage;
+        if (!awaitsFirstMessage || logoutSent || message.getType().equals(MsgType.LOGOUT)) {
+            return this::processQueuedMessage;
+        }
+        awaitsFirstMessage = false;
+        return copySkippedMessages(message).andThen(this::processQueuedMessage);
     }
 
     /** Gives {@code message} the next sequence number, and transmits it unless the session has ended. */
     public void sendMessage(OutboundMessage message) {
-        String text = recordMessage(message);
-        if (logoutSent) {
-            return;
-        }
-        if (outputSteps.getQueuedBytes() > 0) {
-            outputSteps.addTask(text.length(), PagedTask.of(() -> writeMessage(text)));
-        } else {
-            writeMessage(text);
-        }
+        transmitMessage(recordMessage(message));
     }
 
     /**
@@ -193,6 +209,50 @@ public final class SessionLayer {
             }
         }
         listener.disconnect();
+    }
+
+    /** Keeps reports off the numbers below {@code nextSequence}. Heartbeats do that without a gap for a client that skipped none. */
+    private void padOutboundSequence(int nextSequence) {
+        int count = nextSequence - messages.getNextOutboundSequence();
+        if (count > MAX_PADDING_HEARTBEAT_COUNT) {
+            messages.skipOutboundSequences(count);
+        }
+        while (messages.getNextOutboundSequence() < nextSequence) {
+            sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
+        }
+    }
+
+    /** The skipped numbers may be those of messages that were lost with the previous connection. No resend can deliver them. */
+    private PagedTask copySkippedMessages(InboundMessage firstMessage) {
+        if (skippedMessageCount == 0) {
+            return PagedTask.of(messages.getRefusedLogons()::clear);
+        }
+        int expectedSequence = firstMessage.getType().equals(MsgType.RESEND_REQUEST)
+                ? Math.min(logonSequence, firstMessage.getUnsignedInt(BeginSeqNo.FIELD))
+                : logonSequence;
+        return new MessageScan(
+                messages,
+                Math.max(1, expectedSequence - skippedMessageCount),
+                expectedSequence - 1,
+                this::sendCopy,
+                messages.getRefusedLogons()::clear);
+    }
+
+    private void sendCopy(StoredMessage message) {
+        String text = message.formatCopy(messages.getNextOutboundSequence(), clock.millis());
+        messages.appendMessage(text);
+        transmitMessage(text);
+    }
+
+    private void transmitMessage(String text) {
+        if (logoutSent) {
+            return;
+        }
+        if (outputSteps.getQueuedBytes() > 0) {
+            outputSteps.addTask(text.length(), PagedTask.of(() -> writeMessage(text)));
+        } else {
+            writeMessage(text);
+        }
     }
 
     private void sequenceMessage(InboundMessage message) {
@@ -365,7 +425,7 @@ public final class SessionLayer {
         if (message.isResendable()) {
             messages.appendMessage(text);
         } else {
-            messages.skipOutboundSequence();
+            messages.skipOutboundSequences(1);
         }
         return text;
     }
