@@ -1,5 +1,6 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.session.SessionOptions;
@@ -61,6 +62,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private final ConnectionQueues queues;
     private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
+    private final CompletableFuture<UnknownOrderCheck> unknownOrderCheck = new CompletableFuture<>();
     private final InstrumentLookups lookups;
     private final Future<?> timer;
     private @Nullable LogonRequest logon;
@@ -76,7 +78,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
-        this.lookups = new InstrumentLookups(context, venueSession);
+        this.lookups = new InstrumentLookups(context, venueSession, unknownOrderCheck);
         this.memory = context.memory().openShare(this::evictConnection);
         this.output = new ConnectionOutput(channel, context.store(), context.commit(), memory);
         this.queues = new ConnectionQueues(
@@ -246,15 +248,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         SessionLayer layer =
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
+        state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
         InstrumentDirectory directory = context.client().getInstrumentDirectory();
+        UnknownOrderCheck check = new UnknownOrderCheck(state.restoreGuard(), venue.getLogon().accountId(), state.cursor().readResumePoint().token(), venue::getHistory, context.eventLoop());
+        unknownOrderCheck.complete(check);
         OrderEntry orders = new OrderEntry(
                 VenueSession.of(venue),
                 directory,
                 context.instrumentChecks(),
                 state.orders(),
-                context.commit(),
+check,                context.commit(),
                 memory,
                 layer::sendMessage);
         router = new ApplicationRouter(

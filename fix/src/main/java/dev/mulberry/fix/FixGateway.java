@@ -63,7 +63,7 @@ public final class FixGateway implements AutoCloseable {
 
     private FixGateway(FixSettings settings, SslContext sslContext, Store store) throws IOException {
         GatewayContext shared = new GatewayContext(
-                settings,
+                settings, System.currentTimeMillis(),
                 MulberryClient.create(settings.authorityCertificateFile()),
                 eventLoop,
                 store,

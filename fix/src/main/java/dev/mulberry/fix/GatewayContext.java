@@ -19,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 record GatewayContext(
         FixSettings settings,
+        long startMillis,
         MulberryClient client,
         ScheduledExecutorService eventLoop,
         Store store,

@@ -1,5 +1,7 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.client.Session;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
@@ -27,14 +29,18 @@ final class InstrumentLookups {
     private static final Set<String> CANCEL_TYPES =
             Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
 
+    private static final Set<String> ORDER_TYPES = Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE, MsgType.MASS_QUOTE);
+
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
+    private final CompletableFuture<UnknownOrderCheck> unknownOrderCheck;
     private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
     private final Queue<CompletableFuture<Boolean>> lookupsWithoutDeadline = new ConcurrentLinkedQueue<>();
 
-    InstrumentLookups(GatewayContext context, CompletableFuture<Session> venueSession) {
+    InstrumentLookups(GatewayContext context, CompletableFuture<Session> venueSession, CompletableFuture<UnknownOrderCheck> unknownOrderCheck) {
         this.context = context;
         this.venueSession = venueSession;
+this.unknownOrderCheck = unknownOrderCheck;
     }
 
     /**
@@ -59,6 +65,9 @@ final class InstrumentLookups {
             if (type.equals(MsgType.QUOTE_CANCEL)) {
                 return makeOptional(instruments);
             }
+            if (message.isPossibleRepeat() && ORDER_TYPES.contains(type)) {
+                instruments = instruments.thenCompose(_ -> lookUpUnknownOrders(message, symbols));
+            }
             CompletableFuture<Void> awaited = instruments.isDone() || CANCEL_TYPES.contains(type)
                     ? instruments
                     : makeAbandonable(instruments, message);
@@ -78,6 +87,15 @@ final class InstrumentLookups {
                 message.recordAbandonedLookup();
             }
         });
+    }
+
+    private CompletableFuture<Void> lookUpUnknownOrders(InboundMessage message, Set<String> symbols) {
+        return unknownOrderCheck.thenComposeAsync(
+                check -> lookUpAll(symbols, symbol -> {
+                    Instrument instrument = context.client().getInstrumentDirectory().findBySymbol(symbol);
+                    return instrument == null ? CompletableFuture.completedFuture(false) : check.prepareCheck(message, instrument);
+                }),
+                context.eventLoop());
     }
 
     private CompletableFuture<?> lookUpDetails(Session venue, String symbol) {

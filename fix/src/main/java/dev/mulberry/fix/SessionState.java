@@ -1,5 +1,6 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.fix.order.RestoreGuard;
 import dev.mulberry.fix.order.OrderStore;
 import dev.mulberry.fix.order.ReportCursor;
 import dev.mulberry.fix.session.MessageStore;
@@ -8,13 +9,14 @@ import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 
 /** All that the gateway stores for one FIX session. It holds the latest changes, so at most one instance may write. */
-record SessionState(MessageStore messages, OrderStore orders, ReportCursor cursor) {
+record SessionState(MessageStore messages, OrderStore orders, ReportCursor cursor, RestoreGuard restoreGuard) {
     static SessionState readState(Store store, SessionId id) {
         String session = id.toString();
         SessionProperties properties = new SessionProperties(store, session);
+        OrderStore orders = new OrderStore(store, session);
         return new SessionState(
                 new MessageStore(store, session, properties),
-                new OrderStore(store, session),
-                new ReportCursor(properties));
+orders,
+                new ReportCursor(properties), new RestoreGuard(properties, orders));
     }
 }

@@ -51,7 +51,7 @@ class FixConnectionTest {
                 .addLast(new FixConnection(
                         new GatewayContext(
                                 settings,
-                                null,
+ /* startMillis= */ 0,                                null,
                                 channel.eventLoop(),
                                 store,
                                 commit,

@@ -11,18 +11,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A gateway that starts on an old copy of its directory must not report a fill as new for a second time. */
+/** A gateway that starts on an old copy of its directory must neither report a fill as new nor place an order for a second time. */
 @Timeout(180)
 class RestoredDirectoryTest {
     private static final int ORIGINAL_GATEWAY = 3;
     private static final int RESTORED_GATEWAY = 4;
 
+    /** A connection saves its first resume token after 1 s. */
+    private static final int TOKEN_DELAY_MILLIS = 1_500;
+
     @Test
-    @ExpectedToFail(
-            value = "Nothing outside the directory shows that it is an old copy",
-            withExceptions = AssertionError.class)
     void aRestoredGatewayDoesNotRepeatAFillAsNew(@TempDir Path directory) throws Exception {
         try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
             String bond = venue.addInstrument();
@@ -42,6 +41,40 @@ class RestoredDirectoryTest {
             try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
                     FixClient dealer = logOnWithReset(venue, gateway, account)) {
                 assertThat(dealer.receiveMessage()).containsAnyOf("|35=5|", "|43=Y|", "|97=Y|");
+            }
+        }
+    }
+
+    /** The resend overtakes the replay on the first connection, and follows it on the second. */
+    @Test
+    void aRestoredGatewayPlacesAResentOrderOnlyIfItCannotHaveRun(@TempDir Path directory) throws Exception {
+        try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
+            String placedOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
+            String lostOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
+            String account = venue.addAccount(AccountRole.TRADER);
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient trader = logOnWithReset(venue, gateway, account)) {
+                trader.sendRequest("D", "11=stored|" + lostOrder);
+                trader.expectMessage("150=0");
+            }
+            copyDirectory(directory.resolve("fix-" + ORIGINAL_GATEWAY), directory.resolve("fix-" + RESTORED_GATEWAY));
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient trader = logOnWithReset(venue, gateway, account)) {
+                for (int index = 0; index < 2; index++) {
+                    trader.sendRequest("D", "11=placed" + index + "|" + placedOrder);
+                    trader.expectMessage("150=0");
+                }
+            }
+
+            for (int index = 0; index < 2; index++) {
+                try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                        FixClient trader = logOnWithReset(venue, gateway, account)) {
+                    trader.sendRequest("D", "97=Y|11=placed" + index + "|" + placedOrder);
+                    assertThat(trader.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+                    trader.sendRequest("D", "97=Y|11=lost" + index + "|" + lostOrder);
+                    assertThat(trader.expectMessage("150=0")).doesNotContain("|97=Y|");
+                    Thread.sleep(index == 0 ? TOKEN_DELAY_MILLIS : 0);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.fix;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.mulberry.fix.FixClient.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -192,12 +193,13 @@ class StockClientTest {
         assertThat(readBook()).isEqualTo("[] []");
     }
 
-    @Test
-    void aSideWithOnlyItsUnchangedPriceKeepsItsTimePriority() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"133=100|135=900", "133=100"})
+    void anUnchangedSideKeepsItsTimePriority(String offerFields) throws Exception {
         sendAcceptedQuote("132=99|134=600|133=100|135=900");
         postOffer("100");
 
-        sendAcceptedQuote("132=98|134=600|133=100");
+        sendAcceptedQuote("132=98|134=600|" + offerFields);
         venue.buyAtAnyPrice(0, bond, 1);
 
         dealer.expectMessage("150=F|11=quote");

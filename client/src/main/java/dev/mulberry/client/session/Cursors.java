@@ -53,8 +53,12 @@ final class Cursors {
         return (shardMask & ~startedShardMask) == 0;
     }
 
+    long getDelivered(int shard, int origin) {
+        return positions[getSlot(shard, origin, DELIVERED)];
+    }
+
     boolean isDelivered(int shard, int origin, long position) {
-        return position <= positions[getSlot(shard, origin, DELIVERED)];
+        return position <= getDelivered(shard, origin);
     }
 
     void advanceDelivered(int shard, int origin, long position) {

@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.LogPosition;
 import java.nio.ByteBuffer;
@@ -81,6 +82,12 @@ public final class ResumeToken {
     /** Returns one bit for each shard whose stream had started when this token was taken. */
     public long getStartedShardMask() {
         return startedShardMask;
+    }
+
+    /** Returns the point in the history of {@code shard} after which the session resumes. */
+    public Cursor getDeliveredCursor(int shard) {
+        Cursors cursors = createCursors();
+        return new Cursor(cursors.getDelivered(shard, 0), cursors.getDelivered(shard, 1), cursors.getDelivered(shard, 2));
     }
 
     /**

@@ -25,6 +25,7 @@ public final class OutboundMessage {
     private @Nullable OutboundFields groups;
 
     private boolean resendable = true;
+    private boolean possibleResend;
 
     private OutboundMessage(String type) {
         this.type = type;
@@ -82,6 +83,12 @@ public final class OutboundMessage {
         return this;
     }
 
+    /** Sets PossResend, because the content may have been sent under another sequence number. */
+    public OutboundMessage markAsPossibleResend() {
+        possibleResend = true;
+        return this;
+    }
+
     public boolean isResendable() {
         return resendable;
     }
@@ -93,6 +100,9 @@ public final class OutboundMessage {
                 .append(type)
                 .append(Framing.SOH)
                 .append(headerFields);
+        if (possibleResend) {
+            body.append("97=Y").append(Framing.SOH);
+        }
         fields.appendFields(body);
         if (groups != null) {
             groups.appendFields(body);

@@ -26,15 +26,15 @@ public final class OrderEntry {
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
             OrderStore orders,
-            GroupCommit commit,
+UnknownOrderCheck unknownOrderCheck,            GroupCommit commit,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
-        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, memory, output);
-        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, output);
-        this.reports = new ReportTranslator(orders, venue, pendingQuotes, output);
+        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, unknownOrderCheck, memory, output);
+        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, unknownOrderCheck, output);
+        this.reports = new ReportTranslator(orders, venue, pendingQuotes, unknownOrderCheck.getGuard(), output);
     }
 
     /** Takes an order, cancel, replace, mass cancel or status request. */

@@ -57,6 +57,7 @@ final class QuoteTranslator {
     private final PendingQuotes pendingQuotes;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
+private final UnknownOrderCheck unknownOrderCheck;
     private final Consumer<OutboundMessage> output;
 
     QuoteTranslator(
@@ -65,12 +66,13 @@ final class QuoteTranslator {
             PendingQuotes pendingQuotes,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-            Consumer<OutboundMessage> output) {
+UnknownOrderCheck unknownOrderCheck,            Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
+this.unknownOrderCheck = unknownOrderCheck;
         this.output = output;
     }
 
@@ -172,6 +174,9 @@ final class QuoteTranslator {
         try {
             requireEntryCount(entryCount);
             List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
+            if (!sides.isEmpty()) {
+                unknownOrderCheck.requireFirstCopy(message, sides.getFirst().instrument());
+            }
             Map<Side, FixOrder> repricedSides = selectRepricedSides(sides, lastSides);
             requireValidSides(sides, repricedSides.values(), Booking.parseBooking(message));
             // Cancels come first, so that no old side can trade beside a new one.

@@ -21,7 +21,7 @@ public final class ReportCursor {
     private static final String SEEN_PREFIX = "seen_";
 
     /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
-    private static final long CLOCK_MARGIN_MILLIS = 121_000;
+    static final long CLOCK_MARGIN_MILLIS = 121_000;
 
     /** Where a report stream starts. The shards in {@code replayedShardMask} start at the beginning of their history. */
     public record ResumePoint(ResumeToken token, long replayedShardMask) {}

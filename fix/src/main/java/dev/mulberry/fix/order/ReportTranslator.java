@@ -37,18 +37,28 @@ final class ReportTranslator {
     private final OrderStore orders;
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
+    private final RestoreGuard restoreGuard;
     private final Consumer<OutboundMessage> output;
 
+    /** Whether the client may have been told of the event that is being translated. */
+    private boolean possibleResend;
+
     ReportTranslator(
-            OrderStore orders, VenueRequests venue, PendingQuotes pendingQuotes, Consumer<OutboundMessage> output) {
+            OrderStore orders, VenueRequests venue, PendingQuotes pendingQuotes, RestoreGuard restoreGuard, Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
-        this.output = output;
+        this.restoreGuard = restoreGuard;
+        this.output = message -> output.accept(possibleResend ? message.markAsPossibleResend() : message);
     }
 
     /** Reports every fill, including those of orders that were placed through another session. */
     void onFill(Report report, Instrument instrument) {
+        restoreGuard.recordReport(report);
+        translateEvent(report.timestamp(), report.requestId(), () -> applyFill(report, instrument));
+    }
+
+    private void applyFill(Report report, Instrument instrument) {
         FixOrder order = findOrder(report, report.requestId())
                 .map(found -> acceptReplacement(found, report))
                 .map(found -> orders.saveOrder(found.withFill(report.price(), report.quantity())))
@@ -83,6 +93,17 @@ final class ReportTranslator {
     }
 
     void onReport(Report report) {
+        restoreGuard.recordReport(report);
+        translateEvent(report.timestamp(), report.requestId(), () -> applyReport(report));
+    }
+
+    private void translateEvent(long timestamp, long requestId, Runnable translation) {
+        possibleResend = restoreGuard.mayHaveBeenReported(timestamp, requestId);
+        translation.run();
+        possibleResend = false;
+    }
+
+    private void applyReport(Report report) {
         FixOrder order = findOrder(
                         report, report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
                 .map(found -> acceptReplacement(found, report))
@@ -225,7 +246,7 @@ final class ReportTranslator {
 
     PagedTask onConfirmed(EventId lastConfirmed) {
         return orders.getUnconfirmedFills()
-                .removeFillsThrough(lastConfirmed, fill -> output.accept(Answers.confirmFill(fill)));
+                .removeFillsThrough(lastConfirmed, fill -> translateEvent(fill.timestamp(), fill.orderId(), () -> output.accept(Answers.confirmFill(fill))));
     }
 
     /**
@@ -237,7 +258,7 @@ final class ReportTranslator {
         long lastValidPosition = venue.isDealer() ? lastSurvivor.position() : LogPosition.START;
         return orders.getUnconfirmedFills()
                 .removeFillsThrough(
-                        new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), this::bustFill)
+                        new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), fill -> translateEvent(fill.timestamp(), fill.orderId(), () -> bustFill(fill)))
                 .andThen(venue.cancelLostOrders(
                         lastSurvivor.shard(),
                         event -> event.shard() == lastSurvivor.shard()

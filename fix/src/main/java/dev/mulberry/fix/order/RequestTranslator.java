@@ -38,6 +38,7 @@ final class RequestTranslator {
     private final VenueRequests venue;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
+private final UnknownOrderCheck unknownOrderCheck;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
@@ -46,12 +47,13 @@ final class RequestTranslator {
             VenueRequests venue,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-            MemoryBudget.Share memory,
+UnknownOrderCheck unknownOrderCheck,            MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
+this.unknownOrderCheck = unknownOrderCheck;
         this.memory = memory;
         this.output = output;
     }
@@ -230,6 +232,7 @@ final class RequestTranslator {
         if (venue.isDealer() && terms.timeInForce() != TimeInForce.DAY) {
             throw new RequestRefusal(Reason.INVALID_ARGUMENT, "a dealer's TimeInForce must be 0 (day)");
         }
+        unknownOrderCheck.requireFirstCopy(message, terms.instrument());
         return terms;
     }
 

@@ -105,6 +105,11 @@ public final class LogonRequest {
         return sequenceError;
     }
 
+    /** Returns whether the client has sent nothing since the state in {@code messages}. */
+    public boolean continuesExactly(MessageStore messages) {
+        return messages.isNewSession() || (!resetsSequences() && getSequence() == messages.getNextInboundSequence());
+    }
+
     /** Formats a refusal outside the session, so that it uses up no sequence number. See {@link RefusedLogons}. */
     public String formatRefusal(String reason, Instant now) {
         return OutboundMessage.ofType(MsgType.LOGOUT).set(Text.FIELD, reason).formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));

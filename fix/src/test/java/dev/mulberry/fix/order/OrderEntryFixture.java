@@ -1,5 +1,7 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.fix.store.SessionProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.InstrumentDirectories;
@@ -165,11 +167,12 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         store = new Store(directory);
         commit = new GroupCommit(store, channel.eventLoop());
         MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> {});
+        OrderStore orders = new OrderStore(store, "session");
         orderEntry = new OrderEntry(
                 this,
                 InstrumentDirectories.of(INSTRUMENTS),
                 new InstrumentChecks(),
-                new OrderStore(store, "session"),
+orders, new UnknownOrderCheck(new RestoreGuard(new SessionProperties(store, "session"), orders), getLogon().accountId(), ResumeToken.PRESENT, _ -> new CompletableFuture<>(), channel.eventLoop()),
                 commit,
                 memory,
                 message -> sentMessages.add(

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.fix.store.SessionProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
@@ -47,7 +48,7 @@ class ReportTranslatorTest {
         VenueRequests venue = new VenueRequests(/* venue= */ null, orders, /* commit= */ null, /* memory= */ null);
         Consumer<OutboundMessage> output =
                 message -> sentMessages.add(message.formatMessage("").replace('\u0001', '|'));
-        translator = new ReportTranslator(orders, venue, new PendingQuotes(orders, venue, output), output);
+        translator = new ReportTranslator(orders, venue, new PendingQuotes(orders, venue, output), new RestoreGuard(new SessionProperties(store, "session"), orders), output);
     }
 
     @AfterEach

@@ -1,0 +1,82 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.model.Report;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.store.SessionProperties;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.ReportType;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+
+/**
+ * Knows what one session may have done that its directory lacks. A backup looks like the directory of a killed gateway, so after each
+ * start the session has an uncertain period, unless its client has sent nothing since the stored state.
+ */
+public final class RestoreGuard {
+    private static final String GATEWAY_START_MILLIS = "gateway_start_millis";
+    private static final String UNCERTAIN_UNTIL_MILLIS = "uncertain_until_millis";
+    private static final String LAST_EARLIER_REQUEST_ID = "last_earlier_request_id";
+    private static final String UNKNOWN_ORDER_PREFIX = "unknown_order_millis_";
+
+    private static final Set<ReportType> ORDER_REPORT_TYPES =
+            Set.of(ReportType.POSTED, ReportType.QUEUED, ReportType.RESTING, ReportType.FILL);
+
+    private final SessionProperties properties;
+    private final OrderStore orders;
+
+    public RestoreGuard(SessionProperties properties, OrderStore orders) {
+        this.properties = properties;
+        this.orders = orders;
+    }
+
+    /** @param continuesExactly whether the Logon has no reset, and the very MsgSeqNum that the directory expects */
+    public void recordLogon(long gatewayStartMillis, boolean continuesExactly) {
+        if (!continuesExactly && properties.readNumber(GATEWAY_START_MILLIS, 0) != gatewayStartMillis) {
+            properties.writeNumber(UNCERTAIN_UNTIL_MILLIS, gatewayStartMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
+            properties.writeNumber(LAST_EARLIER_REQUEST_ID, orders.getLastRequestId());
+        }
+        properties.writeNumber(GATEWAY_START_MILLIS, gatewayStartMillis);
+    }
+
+    /** Returns whether a run that the directory lacks may have told the client of this report. */
+    boolean mayHaveBeenReported(long timestamp, long requestId) {
+        return isUncertain(timestamp)
+                && (requestId <= properties.readNumber(LAST_EARLIER_REQUEST_ID, 0)
+                        || isUnknownOrder(timestamp, requestId));
+    }
+
+    boolean isUncertain(long timestamp) {
+        return TimeUnit.NANOSECONDS.toMillis(timestamp) < properties.readNumber(UNCERTAIN_UNTIL_MILLIS, 0);
+    }
+
+    /** Returns whether a run that the directory lacks may have placed this order. It can also be another session's. */
+    boolean isUnknownOrder(long timestamp, long requestId) {
+        return isUncertain(timestamp) && orders.findRequest(requestId).isEmpty();
+    }
+
+    void recordReport(Report report) {
+        boolean showsOrder = ORDER_REPORT_TYPES.contains(report.type()) && !(report.isFill() && report.maker());
+        if (showsOrder && isUnknownOrder(report.timestamp(), report.requestId())) {
+            properties.writeNumber(UNKNOWN_ORDER_PREFIX + report.instrumentId(), System.currentTimeMillis());
+        }
+    }
+
+    /** Returns whether a recorded report has shown an unknown order whose ClOrdID would still be remembered. */
+    boolean hasUnknownOrder(Instrument instrument) {
+        return measureAgeMillis(UNKNOWN_ORDER_PREFIX + instrument.id()) < OrderStore.RETENTION.toMillis();
+    }
+
+    /** Returns whether the first copy of {@code message} may be from the uncertain period. An older duplicate is refused as stale. */
+    boolean mayRepeatUncertainMessage(InboundMessage message) {
+        long ageMillis = measureAgeMillis(UNCERTAIN_UNTIL_MILLIS);
+        return message.getHeader().isFlagSet(PossResend.FIELD)
+                ? ageMillis < OrderStore.RETENTION.toMillis()
+                : message.getHeader().isFlagSet(PossDupFlag.FIELD) && ageMillis < VenueRequests.MAX_RESEND_AGE.toMillis();
+    }
+
+    private long measureAgeMillis(String propertyName) {
+        return System.currentTimeMillis() - properties.readNumber(propertyName, 0);
+    }
+}

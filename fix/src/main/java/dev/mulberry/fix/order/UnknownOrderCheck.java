@@ -1,0 +1,102 @@
+package dev.mulberry.fix.order;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mulberry.client.model.HistoryPage;
+import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.store.Database;
+import dev.mulberry.protocol.HistoryView;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Reason;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/**
+ * Keeps one connection from placing a resent order that a run which its directory lacks has placed. {@link RestoreGuard} knows the
+ * reports before the logon. Requests overtake the replay of the others, so those are read from the history.
+ */
+public final class UnknownOrderCheck {
+    private static final Set<String> ORDER_EVENT_TYPES = Set.of("POSTED", "ORDER_QUEUED", "ORDER_RESTING", "FILL");
+
+    private final Map<Instrument, CompletableFuture<Boolean>> searchesByInstrument = new HashMap<>();
+    private final RestoreGuard guard;
+    private final int accountId;
+    private final ResumeToken logonToken;
+    private final Function<HistoryQuery, CompletableFuture<HistoryPage>> history;
+    private final Executor eventLoop;
+
+    public UnknownOrderCheck(
+            RestoreGuard guard,
+            int accountId,
+            ResumeToken logonToken,
+            Function<HistoryQuery, CompletableFuture<HistoryPage>> history,
+            Executor eventLoop) {
+        this.guard = guard;
+        this.accountId = accountId;
+        this.logonToken = logonToken;
+        this.history = history;
+        this.eventLoop = eventLoop;
+    }
+
+    /** Returns a future that completes normally once {@link #requireFirstCopy} can decide, or the venue has failed to answer. */
+    public CompletableFuture<?> prepareCheck(InboundMessage message, Instrument instrument) {
+        if (!guard.mayRepeatUncertainMessage(message)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        HistoryQuery query = HistoryQuery.ofInstrument(instrument, HistoryView.LIVE)
+                .withAfter(logonToken.getDeliveredCursor(instrument.shard()));
+        return searchesByInstrument
+                .compute(instrument, (_, search) -> search == null || search.isCompletedExceptionally() ? searchHistory(query) : search)
+                .handle((_, _) -> true);
+    }
+
+    /** Refuses {@code message}, which the directory does not know, if it may repeat an order on {@code instrument}. */
+    void requireFirstCopy(InboundMessage message, Instrument instrument) throws RequestRefusal {
+        if (!message.isPossibleRepeat() || !guard.mayRepeatUncertainMessage(message)) {
+            return;
+        }
+        CompletableFuture<Boolean> search = searchesByInstrument.get(instrument);
+        if (guard.hasUnknownOrder(instrument) || search == null || search.state() != Future.State.SUCCESS || search.join()) {
+            throw new RequestRefusal(
+                    Reason.OUTCOME_UNKNOWN, "this copy was not placed, because the first may have run before the gateway restarted");
+        }
+    }
+
+    RestoreGuard getGuard() {
+        return guard;
+    }
+
+    private CompletableFuture<Boolean> searchHistory(HistoryQuery query) {
+        return history.apply(query)
+                .thenComposeAsync(
+                        page -> {
+                            boolean found = page.events().stream().anyMatch(this::showsUnknownOrder);
+                            return found || page.endReached()
+                                    ? CompletableFuture.completedFuture(found)
+                                    : searchHistory(query.withAfter(page.nextCursor()));
+                        },
+                        eventLoop);
+    }
+
+    private boolean showsUnknownOrder(HistoryPage.Event event) {
+        if (!ORDER_EVENT_TYPES.contains(event.type()) || !guard.isUncertain(event.timestamp())) {
+            return false;
+        }
+        try {
+            JsonNode fields = Database.parseJson(event.fieldsJson(), JsonNode.class);
+            return fields.path("account_id").asInt() == accountId
+                    && guard.isUnknownOrder(event.timestamp(), fields.path("request_id").asLong());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

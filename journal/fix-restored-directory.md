@@ -1,0 +1,26 @@
+# A FIX gateway on a backup of its directory repeated fills and orders
+
+An independent tester (a model) found it before 0.6.0. The restored gateway reported the fills since the backup again, without
+PossResend. It also placed the resend of an order that it had placed after the backup.
+
+**Cause.** The gateway took its directory for complete.
+
+**Fix.** After a start, a session is certain only if its first Logon has exactly the expected MsgSeqNum. Otherwise:
+
+- Reports that are stamped before that start carry PossResend, unless their request is new. The gateway's clock is unchecked, so 121 s are added.
+- A resent order, replace or quote with an unknown id is refused as `OUTCOME_UNKNOWN` if the venue holds an order of the account on
+  that instrument, from that period, which the directory lacks. Requests overtake the replay, so the gateway reads the history for it.
+
+**Why the start is not refused.** Run 1: a gateway is killed, a posting fills, and the gateway restarts. Run 2: a copy is taken at that kill,
+the original restarts and reports the fill, and the copy starts. The directory, the venue's history and a Logon with a reset are equal
+in both, so only an answer that is right in both is possible. An order after the backup likewise looks like one of another session.
+
+**Wrong guess.** The first review concluded from this that nothing could be done.
+
+**Rejected.** A marker request at each logon would put the gateway's bookkeeping into every account's history, and miss a copy that
+is taken while the gateway runs. A drop copy could not send one.
+
+**Test.** `RestoredDirectoryTest`.
+
+**Cost.** After an ordinary restart, some first reports carry PossResend, and a resent order waits for one history query. If another session of
+the account has traded that instrument around the restart, that order is refused. A backup still lacks the later ClOrdIDs and postings.
