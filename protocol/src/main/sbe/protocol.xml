@@ -233,6 +233,8 @@
     <field name="quantity" id="6" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="7" type="int64" description="Smallest fill; 0 for none"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 disables"/>
+    <field name="replacedRequestId" id="20" type="int64" sinceVersion="4"
+           description="A posting that was just cancelled, and whose time priority this one keeps if it has the same open terms; else 0 or omitted"/>
   </sbe:message>
 
   <!-- Dealer: changes the price or the lifetime total quantity of a posting. -->
@@ -258,6 +260,8 @@
     <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota, up to 60,000; 250 is usual, and 0 never waits for quota"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="3"
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
+    <field name="replacedTimestamp" id="20" type="timestamp" sinceVersion="4"
+           description="That of the first report of a cancelled order that this one replaces; else 0 or omitted"/>
   </sbe:message>
 
   <!--

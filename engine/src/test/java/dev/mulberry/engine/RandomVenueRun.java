@@ -63,6 +63,7 @@ final class RandomVenueRun {
 
     private final TestSite followedSite;
     private long lastRequestId;
+    private boolean replacesPostings;
     private int initialRulesVersion;
     private int lostSite = NO_SITE;
     private boolean retired;
@@ -149,6 +150,8 @@ final class RandomVenueRun {
             long price = random.nextBoolean() ? Protocol.UNCHANGED : pickPrice();
             site.commit(site.commands.writeAmend(
                     target.accountId(), requestId, target.instrumentId(), target.requestId(), price, quantity));
+        } else if (kind < 93 && replacesPostings) {
+            replacePosting(site, target.instrumentId());
         } else if (kind < 99) {
             site.commit(site.commands.writeCancel(
                     target.accountId(), requestId, target.instrumentId(), target.requestId()));
@@ -159,6 +162,23 @@ final class RandomVenueRun {
             long massCancelId = random.nextInt(4) == 0 ? MassCancels.UNSOLICITED : requestId;
             site.commit(site.commands.writeMassCancel(
                     target.accountId(), massCancelId, random.nextInt(-1, INSTRUMENT_COUNT)));
+        }
+    }
+
+    RandomVenueRun withReplacements() {
+        replacesPostings = true;
+        return this;
+    }
+
+    private void replacePosting(TestSite site, int instrumentId) {
+        for (PostingQuota posting : site.engine.getPostingQuotas(instrumentId, 0, 1)) {
+            Target replacement = new Target(posting.accountId(), ++lastRequestId, instrumentId);
+            long quantity = posting.issued() - posting.filled() - posting.retired();
+            site.commit(site.commands.writeCancel(posting.accountId(), ++lastRequestId, instrumentId, posting.requestId()));
+            int length = site.commands.writePost(posting.accountId(), replacement.requestId(), instrumentId, posting.side(), posting.price(), quantity, 0, 0);
+            site.commands.setReplacedRequestId(posting.requestId());
+            site.commit(length);
+            targets.add(replacement);
         }
     }
 

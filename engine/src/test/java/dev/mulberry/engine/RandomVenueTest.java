@@ -25,6 +25,7 @@ class RandomVenueTest {
                 reachedTypes.addAll(new RandomVenueRun(seed).run());
                 if (seed % 8 == 0) {
                     reachedTypes.addAll(new RandomVenueRun(seed).withLotSize().run());
+reachedTypes.addAll(new RandomVenueRun(seed).withReplacements().run());
                 }
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError(

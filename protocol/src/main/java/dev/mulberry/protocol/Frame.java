@@ -26,6 +26,11 @@ public final class Frame {
         return header.templateId();
     }
 
+    /** Returns false if the sender has omitted an appended field of {@code decoder}'s message. */
+    public boolean hasAllFields(MessageDecoderFlyweight decoder) {
+        return header.blockLength() >= decoder.sbeBlockLength();
+    }
+
     /**
      * Points {@code decoder} at this message and returns it.
      *
@@ -48,6 +53,12 @@ public final class Frame {
     private int getMinBlockLength(MessageDecoderFlyweight decoder) {
         if (decoder instanceof OrderDecoder && header.version() < OrderDecoder.priceProtectionBpsSinceVersion()) {
             return OrderDecoder.priceProtectionBpsEncodingOffset();
+        }
+        if (decoder instanceof OrderDecoder) {
+            return OrderDecoder.replacedTimestampEncodingOffset();
+        }
+        if (decoder instanceof PostDecoder) {
+            return PostDecoder.replacedRequestIdEncodingOffset();
         }
         if (decoder instanceof MassCancelDecoder && header.version() < MassCancelDecoder.ageMillisSinceVersion()) {
             return MassCancelDecoder.ageMillisEncodingOffset();

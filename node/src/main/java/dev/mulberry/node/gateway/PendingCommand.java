@@ -11,7 +11,7 @@ final class PendingCommand {
     static final long UNKNOWN_POSITION = -1;
     static final long NO_TARGET = 0;
 
-    private static final int MAX_COMMAND_BYTES = 64;
+    private static final int MAX_COMMAND_BYTES = 72;
 
     /** Counts the commands of one mass cancel, its withdrawals included, that shards have yet to apply. */
     static final class MassCancelProgress {

@@ -84,6 +84,7 @@ final class RequestHandler {
                     post.quantity(),
                     post.minQuantity(),
                     post.suspendAfterSilenceMillis());
+            commands.setReplacedRequestId(frame.hasAllFields(post) ? post.replacedRequestId() : 0);
             checkRulesAndRoute(
                     shardId,
                     createCommand(session, post.requestId(), post.instrumentId(), length, false),
@@ -135,6 +136,7 @@ final class RequestHandler {
                     order.minQuantity(),
                     order.quotaWaitMillis(),
                     RequestValidator.getPriceProtectionBps(order));
+            commands.setReplacedTimestamp(frame.hasAllFields(order) ? order.replacedTimestamp() : 0);
             checkRulesAndRoute(
                     shardId,
                     createCommand(session, order.requestId(), order.instrumentId(), length, false),
