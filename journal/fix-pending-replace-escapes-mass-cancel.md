@@ -9,8 +9,7 @@ resumed any replace of the last 30 s.
 **Fix.** A logon turns every open replace into a cancel, and does not resend a replacement that the venue has not received. With
 cancel-on-disconnect, the loss of the gateway's own connection to a node does the same.
 
-**Limit.** On a live connection, another session's mass cancel can still fall between the two steps. The replacement is then an
-order that the venue accepted after the mass cancel.
+On a live connection, [another session's mass cancel](fix-replace-escapes-other-mass-cancel.md) could still fall between the two steps.
 
 **Test.** `TraderReplaceTest`.
 

@@ -174,8 +174,17 @@ final class RandomVenueRun {
         for (PostingQuota posting : site.engine.getPostingQuotas(instrumentId, 0, 1)) {
             Target replacement = new Target(posting.accountId(), ++lastRequestId, instrumentId);
             long quantity = posting.issued() - posting.filled() - posting.retired();
-            site.commit(site.commands.writeCancel(posting.accountId(), ++lastRequestId, instrumentId, posting.requestId()));
-            int length = site.commands.writePost(posting.accountId(), replacement.requestId(), instrumentId, posting.side(), posting.price(), quantity, 0, 0);
+            site.commit(
+                    site.commands.writeCancel(posting.accountId(), ++lastRequestId, instrumentId, posting.requestId()));
+            int length = site.commands.writePost(
+                    posting.accountId(),
+                    replacement.requestId(),
+                    instrumentId,
+                    posting.side(),
+                    posting.price(),
+                    quantity,
+                    0,
+                    0);
             site.commands.setReplacedRequestId(posting.requestId());
             site.commit(length);
             targets.add(replacement);

@@ -25,7 +25,8 @@ class RandomVenueTest {
                 reachedTypes.addAll(new RandomVenueRun(seed).run());
                 if (seed % 8 == 0) {
                     reachedTypes.addAll(new RandomVenueRun(seed).withLotSize().run());
-reachedTypes.addAll(new RandomVenueRun(seed).withReplacements().run());
+                    reachedTypes.addAll(
+                            new RandomVenueRun(seed).withReplacements().run());
                 }
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError(

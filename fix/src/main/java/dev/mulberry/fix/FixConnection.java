@@ -1,6 +1,5 @@
 package dev.mulberry.fix;
 
-import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.session.SessionOptions;
@@ -12,6 +11,7 @@ import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.OrderEntry;
+import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.fix.order.VenueSession;
 import dev.mulberry.fix.session.LogonRequest;
@@ -252,14 +252,20 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
         InstrumentDirectory directory = context.client().getInstrumentDirectory();
-        UnknownOrderCheck check = new UnknownOrderCheck(state.restoreGuard(), venue.getLogon().accountId(), state.cursor().readResumePoint().token(), venue::getHistory, context.eventLoop());
+        UnknownOrderCheck check = new UnknownOrderCheck(
+                state.restoreGuard(),
+                venue.getLogon().accountId(),
+                state.cursor().readResumePoint().token(),
+                venue::getHistory,
+                context.eventLoop());
         unknownOrderCheck.complete(check);
         OrderEntry orders = new OrderEntry(
                 VenueSession.of(venue),
                 directory,
                 context.instrumentChecks(),
                 state.orders(),
-check,                context.commit(),
+                check,
+                context.commit(),
                 memory,
                 layer::sendMessage);
         router = new ApplicationRouter(
@@ -331,7 +337,10 @@ check,                context.commit(),
         }
         if (logon != null) {
             if (!context.peekSessionState(logon.getSessionId()).messages().isNewSession()) {
-                context.openSessionState(logon.getSessionId()).messages().getRefusedLogons().recordRefusal(logon);
+                context.openSessionState(logon.getSessionId())
+                        .messages()
+                        .getRefusedLogons()
+                        .recordRefusal(logon);
             }
             writeMessage(logon.formatRefusal(reason, Instant.now()));
         }

@@ -1,11 +1,11 @@
 package dev.mulberry.fix;
 
-import dev.mulberry.protocol.Instrument;
-import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.client.Session;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,7 +29,8 @@ final class InstrumentLookups {
     private static final Set<String> CANCEL_TYPES =
             Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
 
-    private static final Set<String> ORDER_TYPES = Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE, MsgType.MASS_QUOTE);
+    private static final Set<String> ORDER_TYPES =
+            Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE, MsgType.MASS_QUOTE);
 
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
@@ -37,10 +38,13 @@ final class InstrumentLookups {
     private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
     private final Queue<CompletableFuture<Boolean>> lookupsWithoutDeadline = new ConcurrentLinkedQueue<>();
 
-    InstrumentLookups(GatewayContext context, CompletableFuture<Session> venueSession, CompletableFuture<UnknownOrderCheck> unknownOrderCheck) {
+    InstrumentLookups(
+            GatewayContext context,
+            CompletableFuture<Session> venueSession,
+            CompletableFuture<UnknownOrderCheck> unknownOrderCheck) {
         this.context = context;
         this.venueSession = venueSession;
-this.unknownOrderCheck = unknownOrderCheck;
+        this.unknownOrderCheck = unknownOrderCheck;
     }
 
     /**
@@ -92,8 +96,11 @@ this.unknownOrderCheck = unknownOrderCheck;
     private CompletableFuture<Void> lookUpUnknownOrders(InboundMessage message, Set<String> symbols) {
         return unknownOrderCheck.thenComposeAsync(
                 check -> lookUpAll(symbols, symbol -> {
-                    Instrument instrument = context.client().getInstrumentDirectory().findBySymbol(symbol);
-                    return instrument == null ? CompletableFuture.completedFuture(false) : check.prepareCheck(message, instrument);
+                    Instrument instrument =
+                            context.client().getInstrumentDirectory().findBySymbol(symbol);
+                    return instrument == null
+                            ? CompletableFuture.completedFuture(false)
+                            : check.prepareCheck(message, instrument);
                 }),
                 context.eventLoop());
     }

@@ -1,8 +1,8 @@
 package dev.mulberry.fix;
 
-import dev.mulberry.fix.order.RestoreGuard;
 import dev.mulberry.fix.order.OrderStore;
 import dev.mulberry.fix.order.ReportCursor;
+import dev.mulberry.fix.order.RestoreGuard;
 import dev.mulberry.fix.session.MessageStore;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.store.SessionProperties;
@@ -16,7 +16,8 @@ record SessionState(MessageStore messages, OrderStore orders, ReportCursor curso
         OrderStore orders = new OrderStore(store, session);
         return new SessionState(
                 new MessageStore(store, session, properties),
-orders,
-                new ReportCursor(properties), new RestoreGuard(properties, orders));
+                orders,
+                new ReportCursor(properties),
+                new RestoreGuard(properties, orders));
     }
 }

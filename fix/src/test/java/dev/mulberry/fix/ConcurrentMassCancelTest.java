@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mass cancel ends a trader's order, whether it runs before, during or after another session's replace of that order. */
 @Timeout(180)
@@ -18,9 +17,6 @@ class ConcurrentMassCancelTest {
     private static final int REPLACE_SEQUENCE = 3;
 
     @Test
-    @ExpectedToFail(
-            value = "Between the cancel and the new order, the venue holds nothing that the mass cancel could end",
-            withExceptions = AssertionError.class)
     void aMassCancelOfAnotherSessionEndsAnOrderDuringItsReplace(@TempDir Path directory) throws Exception {
         CompletableFuture<Boolean> cancelReleased = new CompletableFuture<>();
         CompletableFuture<Boolean> replacementReleased = new CompletableFuture<>();

@@ -51,7 +51,8 @@ class FixConnectionTest {
                 .addLast(new FixConnection(
                         new GatewayContext(
                                 settings,
- /* startMillis= */ 0,                                null,
+                                /* startMillis= */ 0,
+                                null,
                                 channel.eventLoop(),
                                 store,
                                 commit,

@@ -1,6 +1,5 @@
 package dev.mulberry.fix;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.mulberry.fix.FixClient.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A desk's day with stock QuickFIX/J clients: a dealer at site a and a trader at site b, on a new instrument in each test. */
 @Timeout(180)

@@ -59,7 +59,8 @@ final class RequestEncoder {
                 .quantity(order.quantity())
                 .minQuantity(order.minQuantity())
                 .quotaWaitMillis(order.quotaWaitMillis())
-                .priceProtectionBps(order.priceProtectionBps()).replacedTimestamp(order.replacedTimestamp()));
+                .priceProtectionBps(order.priceProtectionBps())
+                .replacedTimestamp(order.replacedTimestamp()));
     }
 
     private void encodeAmend(Amend amend, Cursors cursors, FrameWriter writer) {
@@ -83,7 +84,8 @@ final class RequestEncoder {
                 .price(post.price())
                 .quantity(post.quantity())
                 .minQuantity(post.minQuantity())
-                .suspendAfterSilenceMillis(post.suspendAfterSilenceMillis()).replacedRequestId(post.replacedRequestId()));
+                .suspendAfterSilenceMillis(post.suspendAfterSilenceMillis())
+                .replacedRequestId(post.replacedRequestId()));
     }
 
     private void encodeCancel(Cancel cancel, Cursors cursors, FrameWriter writer) {

@@ -87,7 +87,8 @@ public final class ResumeToken {
     /** Returns the point in the history of {@code shard} after which the session resumes. */
     public Cursor getDeliveredCursor(int shard) {
         Cursors cursors = createCursors();
-        return new Cursor(cursors.getDelivered(shard, 0), cursors.getDelivered(shard, 1), cursors.getDelivered(shard, 2));
+        return new Cursor(
+                cursors.getDelivered(shard, 0), cursors.getDelivered(shard, 1), cursors.getDelivered(shard, 2));
     }
 
     /**

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param filledValue the sum of price times quantity over its fills
  * @param inDoubtQuantity the part of its leaves that lost sites held, and that can never fill
  * @param termsEventId the event that put its current terms in force, or null before there is one
+ * @param acceptedTimestamp when the venue accepted its live request, or 0 if that is unknown
  * @param quote null unless it is a side of a quote, whose QuoteID is then its {@code clOrdId}
  */
 @JsonIgnoreProperties(OrderStore.END_MICROS)
@@ -30,6 +31,7 @@ record FixOrder(
         BigDecimal filledValue,
         long inDoubtQuantity,
         @Nullable EventId termsEventId,
+        long acceptedTimestamp,
         @Nullable Booking booking,
         @Nullable QuoteSide quote)
         implements JsonObject.Source {
@@ -54,7 +56,7 @@ record FixOrder(
     }
 
     static FixOrder createPending(long id, String clOrdId, Terms terms, @Nullable Booking booking) {
-        return new FixOrder(id, id, clOrdId, terms, State.PENDING_NEW, 0, BigDecimal.ZERO, 0, null, booking, null);
+        return new FixOrder(id, id, clOrdId, terms, State.PENDING_NEW, 0, BigDecimal.ZERO, 0, null, 0, booking, null);
     }
 
     long computeLeavesQuantity() {
@@ -84,11 +86,12 @@ record FixOrder(
                 filledValue,
                 inDoubtQuantity,
                 termsEventId,
+                acceptedTimestamp,
                 booking,
                 quote);
     }
 
-    FixOrder withTermsEvent(EventId eventId) {
+    FixOrder withTermsEvent(EventId eventId, long timestamp) {
         return new FixOrder(
                 id,
                 liveRequestId,
@@ -99,6 +102,7 @@ record FixOrder(
                 filledValue,
                 inDoubtQuantity,
                 eventId,
+                acceptedTimestamp == 0 ? timestamp : acceptedTimestamp,
                 booking,
                 quote);
     }
@@ -114,6 +118,7 @@ record FixOrder(
                 filledValue,
                 quantity,
                 termsEventId,
+                acceptedTimestamp,
                 booking,
                 quote);
     }
@@ -131,6 +136,7 @@ record FixOrder(
                 filledValue.add(value),
                 inDoubtQuantity,
                 termsEventId,
+                acceptedTimestamp,
                 booking,
                 quote);
     }
@@ -146,6 +152,7 @@ record FixOrder(
                 filledValue,
                 inDoubtQuantity,
                 termsEventId,
+                newLiveRequestId == liveRequestId ? acceptedTimestamp : 0,
                 booking,
                 quote);
     }
@@ -156,12 +163,15 @@ record FixOrder(
 
     FixOrder withRepriceSent(long amendId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(clOrdId, new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn(), side.rejected()));
+        return withQuote(
+                clOrdId,
+                new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn(), side.rejected()));
     }
 
     FixOrder withRepriceApplied(long amendId, String quoteId, String entryId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn(), side.rejected()));
+        return withQuote(
+                quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn(), side.rejected()));
     }
 
     private FixOrder withQuote(String quoteId, QuoteSide newQuote) {
@@ -175,6 +185,7 @@ record FixOrder(
                 filledValue,
                 inDoubtQuantity,
                 termsEventId,
+                acceptedTimestamp,
                 booking,
                 newQuote);
     }
@@ -184,12 +195,23 @@ record FixOrder(
         return withQuote(
                 clOrdId,
                 new QuoteSide(
-                        current.entryId(), current.sentRepriceId(), current.appliedRepriceId(), /* withdrawn= */ true, current.rejected()));
+                        current.entryId(),
+                        current.sentRepriceId(),
+                        current.appliedRepriceId(),
+                        /* withdrawn= */ true,
+                        current.rejected()));
     }
 
     FixOrder withQuoteRejected() {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(clOrdId, new QuoteSide(side.entryId(), side.sentRepriceId(), side.appliedRepriceId(), side.withdrawn(), /* rejected= */ true));
+        return withQuote(
+                clOrdId,
+                new QuoteSide(
+                        side.entryId(),
+                        side.sentRepriceId(),
+                        side.appliedRepriceId(),
+                        side.withdrawn(),
+                        /* rejected= */ true));
     }
 
     boolean isCurrentQuote() {

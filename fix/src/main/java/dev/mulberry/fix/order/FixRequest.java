@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clOrdId empty for a request that the gateway makes by itself
  * @param site the site to which it was first sent
- * @param targetRequestId the order or posting that it changes; for a trader's replacement order, its {@code REPLACE}
+ * @param targetRequestId the order or posting that it changes or replaces; for a trader's replacement order, its {@code REPLACE}
  * @param terms null only for a mass cancel of every instrument, and for the kinds that are never sent
  * @param quotes the quote message that it answers, if any
  * @param refusal the answer to a client's request that was rejected
@@ -127,23 +127,36 @@ record FixRequest(
         Instrument instrument = terms.instrument();
         return switch (kind) {
             case POST ->
-                new Post(id, instrument, terms.side(), terms.price(), terms.quantity(), terms.minQuantity(), 0);
-            case ORDER ->
-                new Order(
+                new Post(
                         id,
                         instrument,
                         terms.side(),
                         terms.price(),
                         terms.quantity(),
                         terms.minQuantity(),
-                        terms.timeInForce(),
-                        Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
-                        Objects.requireNonNullElse(terms.priceProtectionBps(), Protocol.DEFAULT_PRICE_PROTECTION_BPS));
+                        0,
+                        targetRequestId);
+            case ORDER -> toOrder(/* replacedTimestamp= */ 0);
             case AMEND -> new Amend(id, instrument, targetRequestId, terms.price(), terms.quantity());
             case CANCEL, REPLACE -> new Cancel(id, instrument, targetRequestId);
             case MASS_CANCEL -> new MassCancel(id, instrument);
             case QUOTE_BATCH, REFUSED -> throw new IllegalStateException(kind + " " + id + " is not a venue request");
         };
+    }
+
+    Order toOrder(long replacedTimestamp) {
+        Objects.requireNonNull(terms);
+        return new Order(
+                id,
+                terms.instrument(),
+                terms.side(),
+                terms.price(),
+                terms.quantity(),
+                terms.minQuantity(),
+                terms.timeInForce(),
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
+                Objects.requireNonNullElse(terms.priceProtectionBps(), Protocol.DEFAULT_PRICE_PROTECTION_BPS),
+                replacedTimestamp);
     }
 
     @Override

@@ -26,14 +26,17 @@ public final class OrderEntry {
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
             OrderStore orders,
-UnknownOrderCheck unknownOrderCheck,            GroupCommit commit,
+            UnknownOrderCheck unknownOrderCheck,
+            GroupCommit commit,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
-        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, unknownOrderCheck, memory, output);
-        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, unknownOrderCheck, output);
+        this.requests =
+                new RequestTranslator(orders, venue, directory, instrumentChecks, unknownOrderCheck, memory, output);
+        this.quotes = new QuoteTranslator(
+                orders, venue, pendingQuotes, directory, instrumentChecks, unknownOrderCheck, output);
         this.reports = new ReportTranslator(orders, venue, pendingQuotes, unknownOrderCheck.getGuard(), output);
     }
 

@@ -1,6 +1,5 @@
 package dev.mulberry.fix.order;
 
-import java.util.Objects;
 import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.fix.message.Framing;
 import dev.mulberry.fix.message.InboundFields;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -33,7 +33,7 @@ import quickfix.field.QuoteSetID;
 /**
  * Turns a dealer's quotes into postings. A session has one quote per instrument, with one posting per side. A size
  * cancels the side's posting and posts another, so it means "open now" whatever has filled. That holds for an unchanged size too,
- * because a fill may be on its way from another site. A price alone is an amend.
+ * because a fill may be on its way from another site; the venue then keeps the time priority. A price alone is an amend.
  */
 final class QuoteTranslator {
     /** Bounds one step, because a message is consumed as a whole. */
@@ -57,7 +57,7 @@ final class QuoteTranslator {
     private final PendingQuotes pendingQuotes;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
-private final UnknownOrderCheck unknownOrderCheck;
+    private final UnknownOrderCheck unknownOrderCheck;
     private final Consumer<OutboundMessage> output;
 
     QuoteTranslator(
@@ -66,13 +66,14 @@ private final UnknownOrderCheck unknownOrderCheck;
             PendingQuotes pendingQuotes,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-UnknownOrderCheck unknownOrderCheck,            Consumer<OutboundMessage> output) {
+            UnknownOrderCheck unknownOrderCheck,
+            Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
-this.unknownOrderCheck = unknownOrderCheck;
+        this.unknownOrderCheck = unknownOrderCheck;
         this.output = output;
     }
 
@@ -233,7 +234,10 @@ this.unknownOrderCheck = unknownOrderCheck;
             change.requestIds().add(amendId);
             change.orderIds().add(repriced.id());
         } else if (!isReprice(terms)) {
-            FixOrder order = venue.sendNewOrder("", terms, Booking.parseBooking(message));
+            long replacedId = orders.findQuote(terms.instrument().symbol(), terms.side())
+                    .map(FixOrder::id)
+                    .orElse(0L);
+            FixOrder order = venue.sendNewOrder("", terms, Booking.parseBooking(message), replacedId);
             orders.saveQuote(order.withNewQuote(
                     message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD)));
             change.requestIds().add(order.id());

@@ -44,7 +44,11 @@ final class ReportTranslator {
     private boolean possibleResend;
 
     ReportTranslator(
-            OrderStore orders, VenueRequests venue, PendingQuotes pendingQuotes, RestoreGuard restoreGuard, Consumer<OutboundMessage> output) {
+            OrderStore orders,
+            VenueRequests venue,
+            PendingQuotes pendingQuotes,
+            RestoreGuard restoreGuard,
+            Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
@@ -141,7 +145,7 @@ final class ReportTranslator {
 
     /** Acknowledges a new order, even if its cancel or replace is already pending. */
     private FixOrder acceptTerms(FixOrder order, Report report) {
-        FixOrder accepted = orders.saveOrder(order.withTermsEvent(report.eventId()));
+        FixOrder accepted = orders.saveOrder(order.withTermsEvent(report.eventId(), report.timestamp()));
         if (report.requestId() == order.id()
                 && order.quote() == null
                 && order.termsEventId() == null
@@ -246,7 +250,10 @@ final class ReportTranslator {
 
     PagedTask onConfirmed(EventId lastConfirmed) {
         return orders.getUnconfirmedFills()
-                .removeFillsThrough(lastConfirmed, fill -> translateEvent(fill.timestamp(), fill.orderId(), () -> output.accept(Answers.confirmFill(fill))));
+                .removeFillsThrough(
+                        lastConfirmed,
+                        fill -> translateEvent(
+                                fill.timestamp(), fill.orderId(), () -> output.accept(Answers.confirmFill(fill))));
     }
 
     /**
@@ -258,7 +265,8 @@ final class ReportTranslator {
         long lastValidPosition = venue.isDealer() ? lastSurvivor.position() : LogPosition.START;
         return orders.getUnconfirmedFills()
                 .removeFillsThrough(
-                        new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd), fill -> translateEvent(fill.timestamp(), fill.orderId(), () -> bustFill(fill)))
+                        new EventId(lastSurvivor.shard(), lastSurvivor.origin(), incarnationEnd),
+                        fill -> translateEvent(fill.timestamp(), fill.orderId(), () -> bustFill(fill)))
                 .andThen(venue.cancelLostOrders(
                         lastSurvivor.shard(),
                         event -> event.shard() == lastSurvivor.shard()
@@ -303,7 +311,7 @@ final class ReportTranslator {
         boolean replace = request != null && request.kind() == Kind.REPLACE;
         boolean replaceable = replace && live && order.state() == State.PENDING_REPLACE;
         if (request != null && replaceable && !venue.hasTimedOut(request)) {
-            placeReplacement(order, request);
+            placeReplacement(order, request, report);
             return;
         }
         if (live) {
@@ -323,10 +331,13 @@ final class ReportTranslator {
     }
 
     /** The old order's fills are final now, so the new one asks for exactly what is left of the new total. */
-    private void placeReplacement(FixOrder order, FixRequest request) {
+    private void placeReplacement(FixOrder order, FixRequest request, Report cancelled) {
         Terms terms = Objects.requireNonNull(request.terms());
         if (terms.quantity() > order.filledQuantity()) {
-            long liveRequestId = venue.sendReplacement(request, terms.subtractFills(order.filledQuantity()));
+            // Releases up to 0.5.0 did not store the timestamp.
+            long replacedTimestamp = order.acceptedTimestamp() == 0 ? cancelled.timestamp() : order.acceptedTimestamp();
+            long liveRequestId =
+                    venue.sendReplacement(request, terms.subtractFills(order.filledQuantity()), replacedTimestamp);
             orders.saveOrder(order.withReplacement(liveRequestId, order.clOrdId(), order.terms())
                     .withState(State.PENDING_REPLACE));
         } else {

@@ -38,7 +38,7 @@ final class RequestTranslator {
     private final VenueRequests venue;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
-private final UnknownOrderCheck unknownOrderCheck;
+    private final UnknownOrderCheck unknownOrderCheck;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
@@ -47,13 +47,14 @@ private final UnknownOrderCheck unknownOrderCheck;
             VenueRequests venue,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-UnknownOrderCheck unknownOrderCheck,            MemoryBudget.Share memory,
+            UnknownOrderCheck unknownOrderCheck,
+            MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
-this.unknownOrderCheck = unknownOrderCheck;
+        this.unknownOrderCheck = unknownOrderCheck;
         this.memory = memory;
         this.output = output;
     }
@@ -124,7 +125,8 @@ this.unknownOrderCheck = unknownOrderCheck;
     private void translateRequest(String clOrdId, InboundMessage message) throws RequestRefusal {
         switch (message.getType()) {
             case MsgType.ORDER_SINGLE ->
-                venue.sendNewOrder(clOrdId, parseTerms(message, 0), Booking.parseBooking(message));
+                venue.sendNewOrder(
+                        clOrdId, parseTerms(message, 0), Booking.parseBooking(message), /* replacedRequestId= */ 0);
             case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> replaceOrder(clOrdId, findTarget(message), message);
             case MsgType.ORDER_CANCEL_REQUEST -> {
                 FixOrder order = findTarget(message);

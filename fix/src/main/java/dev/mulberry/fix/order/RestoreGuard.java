@@ -73,7 +73,8 @@ public final class RestoreGuard {
         long ageMillis = measureAgeMillis(UNCERTAIN_UNTIL_MILLIS);
         return message.getHeader().isFlagSet(PossResend.FIELD)
                 ? ageMillis < OrderStore.RETENTION.toMillis()
-                : message.getHeader().isFlagSet(PossDupFlag.FIELD) && ageMillis < VenueRequests.MAX_RESEND_AGE.toMillis();
+                : message.getHeader().isFlagSet(PossDupFlag.FIELD)
+                        && ageMillis < VenueRequests.MAX_RESEND_AGE.toMillis();
     }
 
     private long measureAgeMillis(String propertyName) {

@@ -55,7 +55,10 @@ public final class UnknownOrderCheck {
         HistoryQuery query = HistoryQuery.ofInstrument(instrument, HistoryView.LIVE)
                 .withAfter(logonToken.getDeliveredCursor(instrument.shard()));
         return searchesByInstrument
-                .compute(instrument, (_, search) -> search == null || search.isCompletedExceptionally() ? searchHistory(query) : search)
+                .compute(
+                        instrument,
+                        (_, search) ->
+                                search == null || search.isCompletedExceptionally() ? searchHistory(query) : search)
                 .handle((_, _) -> true);
     }
 
@@ -65,9 +68,13 @@ public final class UnknownOrderCheck {
             return;
         }
         CompletableFuture<Boolean> search = searchesByInstrument.get(instrument);
-        if (guard.hasUnknownOrder(instrument) || search == null || search.state() != Future.State.SUCCESS || search.join()) {
+        if (guard.hasUnknownOrder(instrument)
+                || search == null
+                || search.state() != Future.State.SUCCESS
+                || search.join()) {
             throw new RequestRefusal(
-                    Reason.OUTCOME_UNKNOWN, "this copy was not placed, because the first may have run before the gateway restarted");
+                    Reason.OUTCOME_UNKNOWN,
+                    "this copy was not placed, because the first may have run before the gateway restarted");
         }
     }
 
@@ -94,7 +101,8 @@ public final class UnknownOrderCheck {
         try {
             JsonNode fields = Database.parseJson(event.fieldsJson(), JsonNode.class);
             return fields.path("account_id").asInt() == accountId
-                    && guard.isUnknownOrder(event.timestamp(), fields.path("request_id").asLong());
+                    && guard.isUnknownOrder(
+                            event.timestamp(), fields.path("request_id").asLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

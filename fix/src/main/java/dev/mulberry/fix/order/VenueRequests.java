@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
@@ -62,10 +63,11 @@ final class VenueRequests {
         return getLogon().role() == AccountRole.DEALER;
     }
 
-    FixOrder sendNewOrder(String clOrdId, Terms terms, @Nullable Booking booking) {
+    /** @param replacedRequestId the posting that this one replaces and whose cancel has just been sent, or 0 */
+    FixOrder sendNewOrder(String clOrdId, Terms terms, @Nullable Booking booking, long replacedRequestId) {
         long id = allocateRequestId();
         storeAndSend(new FixRequest(
-                id, isDealer() ? Kind.POST : Kind.ORDER, clOrdId, getLogon().getSite(), id, 0, terms));
+                id, isDealer() ? Kind.POST : Kind.ORDER, clOrdId, getLogon().getSite(), id, replacedRequestId, terms));
         return orders.saveOrder(FixOrder.createPending(id, clOrdId, terms, booking));
     }
 
@@ -76,11 +78,13 @@ final class VenueRequests {
         return id;
     }
 
-    /** Sends the order that {@code replace} asks for, and returns its id. */
-    long sendReplacement(FixRequest replace, Terms remainder) {
+    /** Sends the order that {@code replace} asks for, and returns its id. No later connection resends it, so {@code replacedTimestamp} is not stored. */
+    long sendReplacement(FixRequest replace, Terms remainder, long replacedTimestamp) {
         long id = allocateRequestId();
-        storeAndSend(
-                new FixRequest(id, Kind.ORDER, "", getLogon().getSite(), replace.orderId(), replace.id(), remainder));
+        FixRequest replacement =
+                new FixRequest(id, Kind.ORDER, "", getLogon().getSite(), replace.orderId(), replace.id(), remainder);
+        orders.addRequest(replacement);
+        sendAfterCommit(replacement.toOrder(replacedTimestamp));
         return id;
     }
 
@@ -172,7 +176,7 @@ final class VenueRequests {
                 unrepeatableHandler.accept(request);
             } else {
                 resentRequestIds.add(request.id());
-                sendAfterCommit(request);
+                sendAfterCommit(request.toVenueRequest());
             }
         });
         // The site that made a cancel pending may have been lost before the others imported it.
@@ -271,14 +275,14 @@ final class VenueRequests {
 
     private void storeAndSend(FixRequest request) {
         orders.addRequest(request);
-        sendAfterCommit(request);
+        sendAfterCommit(request.toVenueRequest());
     }
 
-    private void sendAfterCommit(FixRequest request) {
-        if (unacknowledgedIds.add(request.id())) {
+    private void sendAfterCommit(Request request) {
+        if (unacknowledgedIds.add(request.requestId())) {
             memory.chargeBytes(REQUEST_HEAP_BYTES);
         }
-        commit.deferOutput(() -> venue.send(request.toVenueRequest()));
+        commit.deferOutput(() -> venue.send(request));
     }
 
     /** The stored id keeps ids rising if the clock was set back during a restart. */

@@ -3,7 +3,6 @@ package dev.mulberry.fix.session;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
-import dev.mulberry.fix.message.Timestamps;
 import dev.mulberry.fix.message.Violation;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
@@ -13,11 +12,7 @@ import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.NewPassword;
-import quickfix.field.OrigSendingTime;
 import quickfix.field.Password;
-import quickfix.field.PossDupFlag;
-import quickfix.field.RefMsgType;
-import quickfix.field.RefSeqNum;
 import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 import quickfix.field.SenderSubID;
@@ -112,7 +107,9 @@ public final class LogonRequest {
 
     /** Formats a refusal outside the session, so that it uses up no sequence number. See {@link RefusedLogons}. */
     public String formatRefusal(String reason, Instant now) {
-        return OutboundMessage.ofType(MsgType.LOGOUT).set(Text.FIELD, reason).formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
+        return OutboundMessage.ofType(MsgType.LOGOUT)
+                .set(Text.FIELD, reason)
+                .formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
     }
 
     int getSequence() {

@@ -24,7 +24,12 @@ final class MessageScan implements PagedTask {
     private final Runnable endAction;
     private int nextSequence;
 
-    MessageScan(MessageStore messages, int firstSequence, int lastSequence, Consumer<StoredMessage> visitor, Runnable endAction) {
+    MessageScan(
+            MessageStore messages,
+            int firstSequence,
+            int lastSequence,
+            Consumer<StoredMessage> visitor,
+            Runnable endAction) {
         this.messages = messages;
         this.resetCount = messages.getResetCount();
         this.nextSequence = firstSequence;
@@ -41,7 +46,9 @@ final class MessageScan implements PagedTask {
         List<String> page = messages.readMessagePage(nextSequence);
         for (String text : page) {
             StoredMessage message = StoredMessage.parseMessage(text);
-            if (message.sequence() >= nextSequence && message.sequence() <= lastSequence && !SKIPPED_TYPES.contains(message.type())) {
+            if (message.sequence() >= nextSequence
+                    && message.sequence() <= lastSequence
+                    && !SKIPPED_TYPES.contains(message.type())) {
                 visitor.accept(message);
             }
             nextSequence = Math.max(nextSequence, message.sequence() + 1);

@@ -29,7 +29,8 @@ final class Resend implements PagedTask {
         this.clock = clock;
         this.output = output;
         this.nextUnsentSequence = firstSequence;
-        this.scan = new MessageScan(messages, firstSequence, lastSequence, this::resendMessage, () -> fillGapBefore(lastSequence + 1));
+        this.scan = new MessageScan(
+                messages, firstSequence, lastSequence, this::resendMessage, () -> fillGapBefore(lastSequence + 1));
     }
 
     @Override

@@ -37,12 +37,15 @@ record StoredMessage(String type, int sequence, String sendingTime, String tail)
 
     /** Returns a new message with the same content and PossResend. */
     String formatCopy(int newSequence, long nowMillis) {
-        return Framing.frameBody(formatStart(newSequence) + formatSendingTime(nowMillis)
-                + (tail.contains(Framing.SOH + POSSIBLE_RESEND) ? "" : POSSIBLE_RESEND) + tail);
+        return Framing.frameBody(formatStart(newSequence)
+                + formatSendingTime(nowMillis)
+                + (tail.contains(Framing.SOH + POSSIBLE_RESEND) ? "" : POSSIBLE_RESEND)
+                + tail);
     }
 
     private String formatStart(int messageSequence) {
-        return "35=" + type + Framing.SOH + "34=" + messageSequence + Framing.SOH + "49=" + SessionId.GATEWAY_COMP_ID + Framing.SOH;
+        return "35=" + type + Framing.SOH + "34=" + messageSequence + Framing.SOH + "49=" + SessionId.GATEWAY_COMP_ID
+                + Framing.SOH;
     }
 
     private static String formatSendingTime(long nowMillis) {

@@ -1,12 +1,11 @@
 package dev.mulberry.fix.store;
 
-import org.sqlite.SQLiteErrorCode;
-import dev.mulberry.storage.CorruptDataException;
-import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.mulberry.storage.CorruptDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
 
 /** One connection to the gateway's SQLite file. Not thread-safe. */
 public final class Database implements AutoCloseable {
@@ -50,7 +50,8 @@ public final class Database implements AutoCloseable {
     }
 
     /** @param mirror null if the statement names no table of the gateway */
-    private record StatementPair(PreparedStatement primary, @Nullable PreparedStatement mirror) {}
+    private record StatementPair(
+            PreparedStatement primary, @Nullable PreparedStatement mirror) {}
 
     private final Map<String, StatementPair> statementsBySql = new HashMap<>();
 
@@ -125,7 +126,9 @@ public final class Database implements AutoCloseable {
             StatementPair statements = prepareStatements(sql);
             int rowCount = bindParameters(statements.primary(), parameters).executeUpdate();
             if (statements.mirror() != null) {
-                MirrorTables.requireEqual(rowCount, bindParameters(statements.mirror(), parameters).executeUpdate());
+                MirrorTables.requireEqual(
+                        rowCount,
+                        bindParameters(statements.mirror(), parameters).executeUpdate());
             }
             return rowCount;
         } catch (SQLException e) {
@@ -184,7 +187,9 @@ public final class Database implements AutoCloseable {
             throws SQLException, IOException {
         PreparedStatement mirror = statements.mirror();
         try (ResultSet rows = bindParameters(statements.primary(), parameters).executeQuery();
-                ResultSet mirrorRows = mirror == null ? null : bindParameters(mirror, parameters).executeQuery()) {
+                ResultSet mirrorRows = mirror == null
+                        ? null
+                        : bindParameters(mirror, parameters).executeQuery()) {
             List<T> values = new ArrayList<>();
             while (mirrorRows == null ? rows.next() : MirrorTables.advanceRows(rows, mirrorRows)) {
                 values.add(reader.readRow(rows));
@@ -198,13 +203,16 @@ public final class Database implements AutoCloseable {
         if (statements == null) {
             statements = new StatementPair(
                     connection.prepareStatement(sql),
-                    MirrorTables.needsMirror(sql) ? connection.prepareStatement(MirrorTables.rewriteStatement(sql)) : null);
+                    MirrorTables.needsMirror(sql)
+                            ? connection.prepareStatement(MirrorTables.rewriteStatement(sql))
+                            : null);
             statementsBySql.put(sql, statements);
         }
         return statements;
     }
 
-    private static PreparedStatement bindParameters(PreparedStatement statement, Object[] parameters) throws SQLException {
+    private static PreparedStatement bindParameters(PreparedStatement statement, Object[] parameters)
+            throws SQLException {
         for (int index = 0; index < parameters.length; index++) {
             statement.setObject(index + 1, parameters[index]);
         }
@@ -212,9 +220,10 @@ public final class Database implements AutoCloseable {
     }
 
     private IllegalStateException recordFailure(Exception exception) {
-        Exception cause = exception instanceof SQLException error && error.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
-                ? recordDamage(error)
-                : exception;
+        Exception cause =
+                exception instanceof SQLException error && error.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
+                        ? recordDamage(error)
+                        : exception;
         failure = new IllegalStateException("the gateway's database failed: " + cause.getMessage(), cause);
         return failure;
     }

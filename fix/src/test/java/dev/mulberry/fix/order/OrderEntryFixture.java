@@ -1,7 +1,5 @@
 package dev.mulberry.fix.order;
 
-import dev.mulberry.client.session.ResumeToken;
-import dev.mulberry.fix.store.SessionProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.InstrumentDirectories;
@@ -12,12 +10,14 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -172,7 +172,13 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 this,
                 InstrumentDirectories.of(INSTRUMENTS),
                 new InstrumentChecks(),
-orders, new UnknownOrderCheck(new RestoreGuard(new SessionProperties(store, "session"), orders), getLogon().accountId(), ResumeToken.PRESENT, _ -> new CompletableFuture<>(), channel.eventLoop()),
+                orders,
+                new UnknownOrderCheck(
+                        new RestoreGuard(new SessionProperties(store, "session"), orders),
+                        getLogon().accountId(),
+                        ResumeToken.PRESENT,
+                        _ -> new CompletableFuture<>(),
+                        channel.eventLoop()),
                 commit,
                 memory,
                 message -> sentMessages.add(

@@ -1,6 +1,5 @@
 package dev.mulberry.fix.order;
 
-import dev.mulberry.fix.store.SessionProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
@@ -8,6 +7,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.order.FixOrder.State;
+import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
@@ -48,7 +48,12 @@ class ReportTranslatorTest {
         VenueRequests venue = new VenueRequests(/* venue= */ null, orders, /* commit= */ null, /* memory= */ null);
         Consumer<OutboundMessage> output =
                 message -> sentMessages.add(message.formatMessage("").replace('\u0001', '|'));
-        translator = new ReportTranslator(orders, venue, new PendingQuotes(orders, venue, output), new RestoreGuard(new SessionProperties(store, "session"), orders), output);
+        translator = new ReportTranslator(
+                orders,
+                venue,
+                new PendingQuotes(orders, venue, output),
+                new RestoreGuard(new SessionProperties(store, "session"), orders),
+                output);
     }
 
     @AfterEach
@@ -124,7 +129,8 @@ class ReportTranslatorTest {
     }
 
     private void addAcknowledgedOrder(long id, Terms terms) {
-        orders.saveOrder(FixOrder.createPending(id, "order-" + id, terms, null).withTermsEvent(new EventId(0, 0, id)));
+        orders.saveOrder(FixOrder.createPending(id, "order-" + id, terms, null)
+                .withTermsEvent(new EventId(0, 0, id), /* timestamp= */ 1));
     }
 
     private void acceptMassCancel(Terms scope) {

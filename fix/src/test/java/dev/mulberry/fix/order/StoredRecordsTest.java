@@ -49,6 +49,7 @@ class StoredRecordsTest {
                         new BigDecimal("123456789012345678.00000001"),
                         13,
                         eventId,
+                        28,
                         booking,
                         new FixOrder.QuoteSide(text, 14, 27, true, true)),
                 FixOrder.createPending(15, text, terms, null).withFill(Prices.parse("100"), 10),

@@ -99,7 +99,9 @@ class RefusedLogonsTest {
 
     private void refuseLogons(int... sequences) {
         for (int sequence : sequences) {
-            session.getMessages().getRefusedLogons().recordRefusal(session.parseLogon(session.formatBody("A", sequence, "98=0|108=30|")));
+            session.getMessages()
+                    .getRefusedLogons()
+                    .recordRefusal(session.parseLogon(session.formatBody("A", sequence, "98=0|108=30|")));
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.mulberry.fix.store;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A damaged directory either opens with every synced transaction, or is refused at every start. */
@@ -133,7 +133,13 @@ class DamagedDirectoryTest {
     void failsAQueryThatReadsADamagedIndexOrRowAndRefusesLaterStarts(String treeName, String text) throws Exception {
         try (Store store = new Store(directory)) {
             store.addWrite(
-                    new RowKey(Statement.PUT_REQUEST, SESSION, 1L), Statement.PUT_REQUEST, SESSION, 1L, "first-buy", 0L, "placed");
+                    new RowKey(Statement.PUT_REQUEST, SESSION, 1L),
+                    Statement.PUT_REQUEST,
+                    SESSION,
+                    1L,
+                    "first-buy",
+                    0L,
+                    "placed");
             StoreFixtures.commitAndWait(store);
         }
         new Store(directory).close();
