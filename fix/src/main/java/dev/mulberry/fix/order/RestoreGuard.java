@@ -31,7 +31,7 @@ public final class RestoreGuard {
         this.orders = orders;
     }
 
-    /** @param continuesExactly whether the Logon has no reset, and the very MsgSeqNum that the directory expects */
+    /** Starts an uncertain period, unless the session has logged on since the start or this Logon {@code continuesExactly}. */
     public void recordLogon(long gatewayStartMillis, boolean continuesExactly) {
         if (!continuesExactly && properties.readNumber(GATEWAY_START_MILLIS, 0) != gatewayStartMillis) {
             properties.writeNumber(UNCERTAIN_UNTIL_MILLIS, gatewayStartMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
