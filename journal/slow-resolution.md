@@ -12,4 +12,11 @@ until it has the target's first report or the cancel proves that it never ran. A
 **Test.** `RequestStatusScenarioTest.resolvingARecentPostingTakesNoLongerAfterManyFills` and `RequestStatusQueryTest`.
 
 **Cost.** A field in schema version 4. An old or rejected target, or one that a lost site never ran, still takes the whole scan.
-If an application ran one id at two sites, a resolution can miss the earlier run.
+
+## An id that ran at two sites
+
+The search stopped at the first start that it found, and so missed an earlier run at another site. It now continues to 20 s before the time in a clock id, and through
+the whole history for an order with another id. `TargetResolverTest` shows it.
+
+A posting with a counter id stays open, with a test that is expected to fail. Nothing bounds when its first copy ran, and searching all of a dealer's fills is
+the outage above. It needs an application that sends one id to two sites, which the documents forbid.

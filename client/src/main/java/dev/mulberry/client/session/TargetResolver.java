@@ -4,9 +4,12 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Resolution;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -16,6 +19,14 @@ import java.util.function.Function;
 public final class TargetResolver {
     private static final List<Duration> SEARCH_PERIODS =
             List.of(Duration.ofSeconds(1), Duration.ofMinutes(1), Duration.ofMinutes(30), Duration.ofDays(1));
+
+    private static final Duration MAX_CLOCK_ID_AGE = Duration.ofDays(30);
+
+    /** The documented limit for the clocks of an account. */
+    private static final Duration MAX_CLOCK_ID_LEAD = Duration.ofSeconds(20);
+
+    private static final Set<ReportType> DEALER_REPORT_TYPES =
+            Set.of(ReportType.POSTED, ReportType.AMEND_PENDING, ReportType.AMENDED);
 
     private final Cancel cancel;
     private final Report cancelled;
@@ -32,21 +43,42 @@ public final class TargetResolver {
     }
 
     public CompletableFuture<Resolution> resolveTarget() {
-        return searchPeriod(0);
+        return searchPeriod(0).thenApply(reports -> Resolution.of(cancelled, reports));
     }
 
-    private CompletableFuture<Resolution> searchPeriod(int periodIndex) {
+    private CompletableFuture<List<Report>> searchPeriod(int periodIndex) {
         boolean isWholeHistory = periodIndex == SEARCH_PERIODS.size();
         long minTimestamp = isWholeHistory
                 ? 0
                 : cancelled.timestamp() - SEARCH_PERIODS.get(periodIndex).toNanos();
-        return querySender
-                .apply(new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp))
-                .thenCompose(reports -> isWholeHistory
-                                || cancelled.reason() == Reason.UNKNOWN_TARGET
-                                || reports.stream().anyMatch(this::startsTarget)
-                        ? CompletableFuture.completedFuture(Resolution.of(cancelled, reports))
-                        : searchPeriod(periodIndex + 1));
+        return readReports(minTimestamp).thenCompose(reports -> {
+            if (isWholeHistory || cancelled.reason() == Reason.UNKNOWN_TARGET) {
+                return CompletableFuture.completedFuture(reports);
+            }
+            if (reports.stream().noneMatch(this::startsTarget)) {
+                return searchPeriod(periodIndex + 1);
+            }
+            long earliestTimestamp = findEarliestStart(reports, minTimestamp);
+            return earliestTimestamp < minTimestamp
+                    ? readReports(earliestTimestamp)
+                    : CompletableFuture.completedFuture(reports);
+        });
+    }
+
+    private CompletableFuture<List<Report>> readReports(long minTimestamp) {
+        return querySender.apply(new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp));
+    }
+
+    /**
+     * Returns the timestamp from which another site may have run the target. An id from a clock tells it. A dealer's request with another
+     * id gets {@code minTimestamp}, because a dealer's whole history can take minutes to search.
+     */
+    private long findEarliestStart(List<Report> reports, long minTimestamp) {
+        long idNanos = TimeUnit.MICROSECONDS.toNanos(cancel.targetRequestId());
+        if (Math.abs(cancelled.timestamp() - idNanos) < MAX_CLOCK_ID_AGE.toNanos()) {
+            return idNanos - MAX_CLOCK_ID_LEAD.toNanos();
+        }
+        return reports.stream().anyMatch(report -> DEALER_REPORT_TYPES.contains(report.type())) ? minTimestamp : 0;
     }
 
     /** A rejection does not count, because an earlier copy may have run at another site. */

@@ -1,0 +1,110 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
+import dev.mulberry.protocol.FrameReader;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An application has sent one id to two sites, ten seconds apart, and each has filled 10. */
+class TargetResolverTest {
+    private static final long START_MICROS = 1_800_000_000_000_000L;
+    private static final List<Integer> RUN_SECONDS = List.of(0, 10);
+
+    private final List<Report> history = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {7, START_MICROS})
+    void anOrderHasTheFillsOfBothSites(long requestId) {
+        for (int second : RUN_SECONDS) {
+            addReport(second, requestId, ReportType.FILL, report -> report.filledQuantity(10));
+        }
+
+        assertThat(resolveFilledQuantity(requestId)).isEqualTo(20);
+    }
+
+    @Test
+    void aPostingWithAClockIdHasTheFillsOfBothSites() {
+        addPostings(START_MICROS);
+
+        assertThat(resolveFilledQuantity(START_MICROS)).isEqualTo(20);
+    }
+
+    @ExpectedToFail("only a search of all of a dealer's fills could find the first run of a counter id")
+    @Test
+    void aPostingWithACounterIdHasTheFillsOfBothSites() {
+        addPostings(7);
+
+        assertThat(resolveFilledQuantity(7)).isEqualTo(20);
+    }
+
+    private void addPostings(long requestId) {
+        for (int second : RUN_SECONDS) {
+            addReport(second, requestId, ReportType.POSTED, report -> {});
+            addReport(
+                    second, requestId, ReportType.FILL, report -> report.flags().maker(true));
+        }
+    }
+
+    private long resolveFilledQuantity(long targetId) {
+        Cancel cancel = new Cancel(targetId + 1, SessionFixture.BOND, targetId);
+        addReport(
+                10,
+                cancel.requestId(),
+                ReportType.CANCELLED,
+                report -> report.targetRequestId(targetId).reason(Reason.TARGET_CLOSED));
+        return new TargetResolver(cancel, history.get(history.size() - 1), this::answerQuery)
+                .resolveTarget()
+                .join()
+                .getFilledQuantity();
+    }
+
+    private CompletableFuture<List<Report>> answerQuery(Query<List<Report>> query) {
+        FrameWriter writer = new FrameWriter();
+        writer.endFrame(((RequestStatusQuery) query).encodeMessage(1, new Cursor(0, 0, 0), writer));
+        new FrameReader().read(writer.getBuffer(), 0, writer.getLength(), frame -> {
+            long minTimestamp = frame.decode(new RequestStatusQueryDecoder()).minTimestamp();
+            query.getResult()
+                    .complete(history.stream()
+                            .filter(report -> report.timestamp() >= minTimestamp)
+                            .toList());
+        });
+        return query.getResult();
+    }
+
+    private void addReport(int second, long requestId, ReportType type, Consumer<ExecutionReportEncoder> changes) {
+        FrameWriter writer = new FrameWriter();
+        ExecutionReportEncoder report = writer.beginFrame(new ExecutionReportEncoder())
+                .position(history.size() + 1L)
+                .timestamp(TimeUnit.MICROSECONDS.toNanos(START_MICROS) + TimeUnit.SECONDS.toNanos(second))
+                .requestId(requestId)
+                .reportType(type)
+                .quantity(10)
+                .filledQuantity(Protocol.UNKNOWN_QUANTITY);
+        changes.accept(report);
+        writer.endFrame(report);
+        new FrameReader()
+                .read(
+                        writer.getBuffer(),
+                        0,
+                        writer.getLength(),
+                        frame -> history.add(Report.copyOf(frame.decode(new ExecutionReportDecoder()))));
+    }
+}
