@@ -67,10 +67,12 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         query.duplicatePosition = firstPosition;
         context.getCounter("gateway_repeated_answers").increment();
         boolean isCancel = command.cancel;
-        enqueueCall(new Call(session, query, failure -> {
+        Call call = new Call(session, query, failure -> {
             boolean isFinal = isCancel && failure.getReason() == Reason.HISTORY_EXPIRED;
             context.rejectRequest(session, requestId, isFinal ? CANCEL_ANSWER_ARCHIVED : ANSWER_UNAVAILABLE);
-        }));
+        });
+        call.retriesAfterTimeout = !isCancel;
+        enqueueCall(call);
     }
 
     private void enqueueCall(Call call) {
@@ -132,6 +134,9 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         final PendingQuery query;
         final Consumer<Rejection> failureHandler;
 
+        /** A request that is known to have run waits for its answer. A client retries a cancel itself, perhaps at a better node. */
+        boolean retriesAfterTimeout;
+
         Call(Session session, PendingQuery query, Consumer<Rejection> failureHandler) {
             this.session = session;
             this.query = query;
@@ -175,8 +180,12 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
 
         @Override
         public void onFailure(Rejection rejection) {
-            memory.addUnits(session.getUsage(), -1);
-            failureHandler.accept(rejection);
+            if (retriesAfterTimeout && rejection.equals(CommandQueue.UNAVAILABLE) && !session.isClosed()) {
+                getBacklog(session).unfinishedCalls.add(this);
+            } else {
+                memory.addUnits(session.getUsage(), -1);
+                failureHandler.accept(rejection);
+            }
             startNextCall(session);
         }
 
