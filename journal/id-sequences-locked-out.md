@@ -10,6 +10,9 @@ Found by an independent tester (a model). Without a fault, new orders got `OUTCO
 Random ids, more than 16 sequences and clocks over 20 s apart stay open. An exact set of evicted ids grows without bound, any bounded superset holds
 unused ids, and running one of those could trade twice. Two tests in `EvictedIdsTest` that are expected to fail show it.
 
+Two later ideas were rejected. Running an id that `NewRequestId` announces would trade twice if a paused node forwards the first copy after its resend has been evicted.
+Deriving `nextRequestId` from the node's clock covers neither random ids nor counters, and one node with a clock in the future would lock a restarted process out.
+
 **Test.** `EvictedIdsTest.denseSequencesDoNotLockEachOtherOut` and `sparseCountersDoNotLockEachOtherOut`.
 
 **Cost.** None. Ranges that were joined before the upgrade stay joined.

@@ -32,6 +32,9 @@ public final class ShardEngine {
     /** The cut-off of an incarnation whose log is not closed. */
     public static final long NO_CUTOFF = Long.MAX_VALUE;
 
+    /** A release changes which rows are allocated next, and so the order of scans. */
+    private static final int PAGE_RELEASE_RULES_VERSION = 5;
+
     private final ShardState state;
     private final WaitingOrders orders;
     private final EntryPrefetcher prefetcher;
@@ -66,6 +69,9 @@ public final class ShardEngine {
     public void apply(DirectBuffer entry, int offset, int length) {
         try {
             processor.applyEntry(entry, offset, length);
+            if (getRulesVersion() >= PAGE_RELEASE_RULES_VERSION) {
+                state.store().releaseEmptyPages();
+            }
         } finally {
             Reference.reachabilityFence(this);
         }

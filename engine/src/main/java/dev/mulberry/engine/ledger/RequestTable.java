@@ -8,6 +8,7 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
@@ -35,6 +36,9 @@ public final class RequestTable {
     }
 
     public static final int IDLE_EVICTION_RULES_VERSION = 4;
+
+    /** Under earlier rules, a replacement site answers a request again that its predecessor rejected, or that was cancelled since. */
+    public static final int PREDECESSOR_ANSWER_RULES_VERSION = 5;
 
     /** Rules version 4 ignores the lower half of a floor of at least {@link #MIN_CLOCK_ID}. */
     private static final int WHOLE_FLOOR_RULES_VERSION = 5;
@@ -83,6 +87,7 @@ public final class RequestTable {
     private final RecentTable entries;
     private final EvictedIds evictedIds;
     private final Table accounts;
+    private final RowMeter meter;
 
     /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
     private long highestMassCancelId;
@@ -110,6 +115,8 @@ public final class RequestTable {
         store.addScalar("requestTable.upgradeMicros", () -> upgradeMicros, value -> upgradeMicros = value);
         evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock, controls);
         store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
+        meter = store.getRowMeter();
+        store.addRestoreListener(this::countRestoredEntries);
         this.controls = controls;
         this.clock = clock;
         this.logs = logs;
@@ -141,7 +148,7 @@ public final class RequestTable {
             return mayBeEvicted(accountId, requestId) ? Status.EVICTED : Status.NEW;
         }
         if (value == TOMBSTONE) {
-            return Status.CANCELLED;
+            return mayHaveRunAtPredecessor(accountId, requestId) ? Status.EVICTED : Status.CANCELLED;
         }
         return ((value ^ argumentHash) & FINGERPRINT_MASK) == 0 ? Status.DUPLICATE : Status.ID_REUSED;
     }
@@ -252,6 +259,13 @@ public final class RequestTable {
         }
     }
 
+    /** A replacement site can import a tombstone before its predecessor's events of the target. */
+    private boolean mayHaveRunAtPredecessor(int accountId, long requestId) {
+        return controls.getRulesVersion() >= PREDECESSOR_ANSWER_RULES_VERSION
+                && membership.getIncarnation(settings.site()) > 0
+                && mayBeEvicted(accountId, requestId);
+    }
+
     private boolean mayBeEvicted(int accountId, long requestId) {
         return isBelowFloor(accountId, requestId)
                 || (requestId <= accounts.get(accountId, HIGHEST_ID) && evictedIds.containsId(accountId, requestId));
@@ -309,6 +323,13 @@ public final class RequestTable {
         }
         raiseHighestId(accountId, requestId);
         entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, getEntryTime());
+        meter.addRequests(accountId, 1);
+    }
+
+    private void countRestoredEntries() {
+        for (int index = 0; index < entries.getCount(); index++) {
+            meter.addRequests(RequestRows.unpackAccountId(entries.getFirstKeyAt(index)), 1);
+        }
     }
 
     /** A mass cancel is appended again until every site has acknowledged it, because until then its targets can be imported. */
@@ -328,6 +349,8 @@ public final class RequestTable {
         entries.evictOldest();
         if (renew) {
             entries.append(packedIds, requestId, value, getEntryTime());
+        } else {
+            meter.addRequests(RequestRows.unpackAccountId(packedIds), -1);
         }
     }
 

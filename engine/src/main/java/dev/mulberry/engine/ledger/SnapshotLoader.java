@@ -17,7 +17,7 @@ public final class SnapshotLoader {
         if (formatVersion <= 2) {
             sumRetiredQuantities(state.postings(), state.escrow());
         }
-        state.store().getRowMeter().countRestoredRows();
+        state.store().countRestoredRows();
     }
 
     private static void sumRetiredQuantities(Postings postings, Escrow escrow) {

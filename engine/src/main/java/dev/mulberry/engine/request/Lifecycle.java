@@ -9,6 +9,7 @@ import dev.mulberry.engine.ledger.EarlyCancels;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -291,6 +292,7 @@ public final class Lifecycle {
     private boolean startsRequest(Event event) {
         return switch (event.getType()) {
             case POSTED -> true;
+            case REJECTED -> state.controls().getRulesVersion() >= RequestTable.PREDECESSOR_ANSWER_RULES_VERSION;
             case AMEND_REQUESTED, REDUCTION_STARTED, REPRICED, AMENDED ->
                 state.controls().getRulesVersion() >= Tombstones.TARGET_CHECK_RULES_VERSION;
             default -> event.hasFlag(Event.FLAG_FIRST);

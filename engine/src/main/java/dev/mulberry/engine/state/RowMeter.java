@@ -1,24 +1,24 @@
 package dev.mulberry.engine.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.agrona.BitUtil;
 
 /**
- * Counts the rows that accounts hold in one engine. It is not replicated state, and no result may depend on it.
+ * Counts the rows and the retained requests that accounts hold in one engine. It is not replicated state, and no result may depend on it.
  *
  * <p>Any thread may read the counts. They are not synchronized, so a reader may see slightly old values.
  */
 public final class RowMeter {
-    /** Accounts whose ids are equal in these bits share a count, which bounds the array. */
-    private static final int ACCOUNT_MASK = (1 << 16) - 1;
+    /** A released row keeps this fraction of its memory, in hash buckets and side tables. */
+    private static final int RELEASED_ROW_DIVISOR = 32;
 
     private record MeteredPool(RowPool pool, IntUnaryOperator accountIdByRow) {}
 
     private final List<MeteredPool> pools = new ArrayList<>();
-    private volatile int[] rowCountsByAccount = {};
+    private final AccountCounts rowCounts = new AccountCounts();
+    private final AccountCounts peakRowCounts = new AccountCounts();
+    private final AccountCounts requestCounts = new AccountCounts();
 
     RowMeter() {}
 
@@ -28,13 +28,12 @@ public final class RowMeter {
     }
 
     public void addRows(int accountId, int delta) {
-        int slot = accountId & ACCOUNT_MASK;
-        int[] counts = rowCountsByAccount;
-        if (slot >= counts.length) {
-            counts = Arrays.copyOf(counts, BitUtil.findNextPositivePowerOfTwo(slot + 1));
-            rowCountsByAccount = counts;
-        }
-        counts[slot] += delta;
+        int rowCount = rowCounts.addCount(accountId, delta);
+        peakRowCounts.addCount(accountId, Math.max(0, rowCount - peakRowCounts.getCount(accountId)));
+    }
+
+    public void addRequests(int accountId, int delta) {
+        requestCounts.addCount(accountId, delta);
     }
 
     /** Counts the rows that a snapshot has restored. */
@@ -49,8 +48,19 @@ public final class RowMeter {
     }
 
     public int getAccountRowCount(int accountId) {
-        int[] counts = rowCountsByAccount;
-        return (accountId & ACCOUNT_MASK) < counts.length ? counts[accountId & ACCOUNT_MASK] : 0;
+        return rowCounts.getCount(accountId);
+    }
+
+    /** Returns the account's rows, plus the free ones that it may have left behind since this engine was created. */
+    public int getAccountAllocatedRowCount(int accountId) {
+        int peakRowCount = peakRowCounts.getCount(accountId);
+        return peakRowCount == 0
+                ? 0
+                : Math.min(peakRowCount, getAccountRowCount(accountId) + getAllocatedRowCount() - getLiveRowCount());
+    }
+
+    public int getAccountRequestCount(int accountId) {
+        return requestCounts.getCount(accountId);
     }
 
     public int getLiveRowCount() {
@@ -65,7 +75,9 @@ public final class RowMeter {
     public int getAllocatedRowCount() {
         int count = 0;
         for (int index = 0; index < pools.size(); index++) {
-            count += pools.get(index).pool().getLastRow();
+            RowPool pool = pools.get(index).pool();
+            int residentCount = pool.getCount() + pool.getFreeCount();
+            count += residentCount + (pool.getLastRow() - residentCount) / RELEASED_ROW_DIVISOR;
         }
         return count;
     }

@@ -32,7 +32,9 @@ public final class StateStore {
     private final RowMeter rowMeter = new RowMeter();
     private final PageArena arena = new PageArena();
     private final CacheLineLoader loader = new CacheLineLoader();
+    private final List<FreeList> freeLists = new ArrayList<>();
     private RowPool[] pools = {};
+    private boolean pageReleaseRequested;
 
     record ScalarAccessor(LongSupplier getter, LongConsumer setter) {}
 
@@ -110,6 +112,28 @@ public final class StateStore {
         for (RowPool pool : pools) {
             loader.addLine(pool.getFreeRowAddress());
         }
+    }
+
+    /** Derives the counts of rows after {@link #restore} and any conversion of an older format. */
+    public void countRestoredRows() {
+        freeLists.forEach(FreeList::countRestoredRows);
+        rowMeter.countRestoredRows();
+    }
+
+    /** Frees the pages that have no live row. Call it between entries, when nothing reads a row that it has just freed. */
+    public void releaseEmptyPages() {
+        if (pageReleaseRequested) {
+            pageReleaseRequested = false;
+            freeLists.forEach(FreeList::releaseEmptyPages);
+        }
+    }
+
+    void requestPageRelease() {
+        pageReleaseRequested = true;
+    }
+
+    void addFreeList(FreeList freeList) {
+        freeLists.add(freeList);
     }
 
     void addPool(RowPool pool) {

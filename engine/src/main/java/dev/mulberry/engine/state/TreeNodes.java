@@ -1,7 +1,5 @@
 package dev.mulberry.engine.state;
 
-import static dev.mulberry.engine.state.Table.NO_ROW;
-
 /**
  * The nodes of {@link SumTrees}. A node is 16 rows of one cache line each: a header, whose row number names the node,
  * and 15 slots for entries. An entry's child is a node or, in a leaf, a row of the indexed table, and refers back to it.
@@ -42,8 +40,8 @@ final class TreeNodes {
     private final Table table;
     private final Table indexedRows;
     private final int entryColumn;
+    private final FreeList freeNodes;
     private int allocatedNodeCount;
-    private int firstFreeNode;
     private long thresholdsUsed;
 
     TreeNodes(StateStore store, String name, Table indexedRows, int entryColumn) {
@@ -54,7 +52,7 @@ final class TreeNodes {
         store.addScalar(
                 name + ".allocatedNodeCount", () -> allocatedNodeCount, value -> allocatedNodeCount = (int) value);
         store.addScalar(name + ".thresholdsUsed", () -> thresholdsUsed, value -> thresholdsUsed = value);
-        store.addScalar(name + ".firstFreeNode", () -> firstFreeNode, value -> firstFreeNode = (int) value);
+        freeNodes = new FreeNodes(store, name);
     }
 
     static int getRoot(int tree) {
@@ -330,21 +328,14 @@ final class TreeNodes {
     }
 
     int allocateNode(int height) {
-        int node = firstFreeNode;
-        if (node == NO_ROW) {
-            node = getRoot(allocatedNodeCount) + ROWS_PER_PAGE;
-            allocatedNodeCount++;
-        } else {
-            firstFreeNode = Cells.getInt(getAddress(node), NEXT_FREE_NODE);
-        }
+        int node = freeNodes.allocateRow();
         setHeight(node, height);
         return node;
     }
 
     /** Frees an empty node. */
     void freeNode(int node) {
-        Cells.setInt(getWritableAddress(node), NEXT_FREE_NODE, firstFreeNode);
-        firstFreeNode = node;
+        freeNodes.freeRow(node);
     }
 
     private static int findIndex(long order, int entry) {
@@ -377,5 +368,38 @@ final class TreeNodes {
 
     private long getWritableAddress(int row) {
         return table.getWritableAddress(row, GEOMETRY);
+    }
+
+    private final class FreeNodes extends FreeList {
+        FreeNodes(StateStore store, String name) {
+            super(store, name, "firstFreeNode", table, /* rowStride= */ 1 << SLOT_BITS);
+        }
+
+        @Override
+        int getNextFreeRow(int node) {
+            return Cells.getInt(getAddress(node), NEXT_FREE_NODE);
+        }
+
+        @Override
+        void setNextFreeRow(int node, int nextNode) {
+            Cells.setInt(getWritableAddress(node), NEXT_FREE_NODE, nextNode);
+        }
+
+        @Override
+        int appendRow() {
+            int node = getEndRow();
+            allocatedNodeCount++;
+            return node;
+        }
+
+        @Override
+        int getEndRow() {
+            return getRoot(allocatedNodeCount) + ROWS_PER_PAGE;
+        }
+
+        @Override
+        boolean isAllocatable(int node) {
+            return !isRoot(node);
+        }
     }
 }

@@ -45,6 +45,7 @@ final class MemoryGuard {
         if (command.capacity() < MIN_COMMAND_BYTES) {
             return Verdict.ADMITTED;
         }
+        budget.recordRequester(accountId);
         EngineMemory memory = engine.getMemory();
         int templateId = header.wrap(command, 0).templateId();
         if (!refusable) {
@@ -64,7 +65,7 @@ final class MemoryGuard {
 
     private Verdict checkRequest(ShardEngine engine, int accountId, RowPool table, boolean alwaysTakesRow) {
         // Under earlier rules only a new request evicts old ones, so a refusal would never end.
-        if (!budget.hasRoomForRequest(engine.getMemory())
+        if (!budget.hasRoomForRequest(engine.getMemory(), accountId)
                 && engine.getRulesVersion() >= RequestTable.IDLE_EVICTION_RULES_VERSION) {
             return Verdict.NODE_AT_LIMIT;
         }

@@ -1,6 +1,7 @@
 package dev.mulberry.node.runtime;
 
 import dev.mulberry.engine.EngineMemory;
+import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -22,11 +23,14 @@ public final class EngineMemoryBudget {
 
     private static final int GUARANTEED_ROWS_PER_ACCOUNT = 16;
 
-    /** Free rows are reused only within their table, so the tables together may exceed the limit by this factor. */
+    /** Free rows that share a page with a live one are reused only within their table, so the tables together may exceed the limit by this factor. */
     private static final int ALLOCATION_FACTOR = 2;
 
     /** A table is small below this fraction of its shard's even share of the limit. */
     private static final int SMALL_TABLE_DIVISOR = 4;
+
+    /** Accounts with few retained requests may exceed the limit by this fraction. */
+    private static final int REQUEST_ALLOWANCE_DIVISOR = 4;
 
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -37,6 +41,11 @@ public final class EngineMemoryBudget {
         NODE_AT_LIMIT
     }
 
+    @FunctionalInterface
+    private interface AccountCounter {
+        int getCount(RowMeter meter, int accountId);
+    }
+
     private final AtomicReferenceArray<@Nullable EngineMemory> enginesByShard;
     private final long rowLimit;
     private final long requestLimit;
@@ -45,6 +54,9 @@ public final class EngineMemoryBudget {
     private volatile long liveRowCount;
     private volatile long allocatedRowCount;
     private volatile long retainedRequestCount;
+
+    /** The account with the most retained requests among those that have sent one while the node was at its limit. */
+    private volatile int topRequesterId;
 
     public EngineMemoryBudget(long heapBytes, int shardCount) {
         enginesByShard = new AtomicReferenceArray<>(shardCount);
@@ -95,13 +107,11 @@ public final class EngineMemoryBudget {
     /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}. */
     public Verdict checkRow(int accountId, RowPool table, long extraRowCount) {
         long freeRowCount = rowLimit + extraRowCount - liveRowCount;
-        boolean tableHasRoom = allocatedRowCount < ALLOCATION_FACTOR * rowLimit + extraRowCount
-                || table.getCount() < table.getLastRow()
-                || isSmall(table);
+        boolean tableHasRoom = table.getFreeCount() > 0 || isSmall(table) || mayAllocateRow(accountId, extraRowCount);
         if (tableHasRoom && liveRowCount < freeRowCount) {
             return Verdict.ADMITTED;
         }
-        long accountRowCount = countAccountRows(accountId);
+        long accountRowCount = sumAccountCounts(accountId, RowMeter::getAccountRowCount);
         if (accountRowCount < GUARANTEED_ROWS_PER_ACCOUNT) {
             return Verdict.ADMITTED;
         }
@@ -111,17 +121,43 @@ public final class EngineMemoryBudget {
         return tableHasRoom ? Verdict.ADMITTED : Verdict.NODE_AT_LIMIT;
     }
 
-    /** Returns false if the node retains its limit of requests, and {@code engine} more than its even share. */
-    public boolean hasRoomForRequest(EngineMemory engine) {
-        return retainedRequestCount < requestLimit
-                || engine.retainedRequestCount().getAsInt() < requestLimit / enginesByShard.length();
+    /**
+     * Returns false if the node retains its limit of requests, {@code engine} more than its even share, and the account more than
+     * is left of the allowance. Cancels are never refused, so the top requester's excess does not count against the others.
+     */
+    public boolean hasRoomForRequest(EngineMemory engine, int accountId) {
+        if (retainedRequestCount < requestLimit
+                || engine.retainedRequestCount().getAsInt() < requestLimit / enginesByShard.length()) {
+            return true;
+        }
+        long excessCount = Math.max(0, countRequests(topRequesterId) - requestLimit);
+        long freeCount = requestLimit + requestLimit / REQUEST_ALLOWANCE_DIVISOR - (retainedRequestCount - excessCount);
+        return countRequests(accountId) < freeCount;
     }
 
-    private long countAccountRows(int accountId) {
+    /** Call for each request of any kind. */
+    public void recordRequester(int accountId) {
+        if (retainedRequestCount >= requestLimit && countRequests(accountId) > countRequests(topRequesterId)) {
+            topRequesterId = accountId;
+        }
+    }
+
+    private long countRequests(int accountId) {
+        return sumAccountCounts(accountId, RowMeter::getAccountRequestCount);
+    }
+
+    /** As with live rows, an account may have allocated as many as are left. */
+    private boolean mayAllocateRow(int accountId, long extraRowCount) {
+        long unallocatedRowCount = ALLOCATION_FACTOR * rowLimit + extraRowCount - allocatedRowCount;
+        return allocatedRowCount < unallocatedRowCount
+                || sumAccountCounts(accountId, RowMeter::getAccountAllocatedRowCount) < unallocatedRowCount;
+    }
+
+    private long sumAccountCounts(int accountId, AccountCounter counter) {
         long count = 0;
         for (int shardId = 0; shardId < enginesByShard.length(); shardId++) {
             EngineMemory engine = enginesByShard.get(shardId);
-            count += engine == null ? 0 : engine.meter().getAccountRowCount(accountId);
+            count += engine == null ? 0 : counter.getCount(engine.meter(), accountId);
         }
         return count;
     }

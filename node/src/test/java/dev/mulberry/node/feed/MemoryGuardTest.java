@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
     /** A thousandth of the default heap. */
@@ -129,13 +128,12 @@ class MemoryGuardTest {
 
         assertThat(countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.IOC))).isEqualTo(16_777);
 
-        assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.NODE_AT_LIMIT);
+        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.NODE_AT_LIMIT);
         assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
-        assertThat(submitCommand(1, writePost(2))).isEqualTo(Verdict.ADMITTED);
+        assertThat(submitCommand(1, writePost(1))).isEqualTo(Verdict.ADMITTED);
     }
 
     @Test
-    @ExpectedToFail("Free rows are reused only in their own shard")
     void shardsThatOneDealerHasEmptiedLeaveRoomForAnother() {
         createEngines(1);
         IntStream.range(1, SHARD_COUNT).forEach(shardId -> {
@@ -148,12 +146,43 @@ class MemoryGuardTest {
     }
 
     @Test
-    @ExpectedToFail("The table of remembered requests has no limit per account")
     void requestsOfOneAccountLeaveRoomForAnotherInItsShard() {
         createEngines(1);
         countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.IOC));
 
         assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void cancelsOfOneAccountLeaveRoomForAnotherInItsShard() {
+        createEngines(1);
+        assertThat(countAdmitted(_ -> 0, _ -> writeCancel(1))).isEqualTo(MAX_COMMAND_COUNT);
+
+        assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void requestsOfManyAccountsExceedTheLimitByAtMostAQuarter() {
+        createEngines(1);
+
+        assertThat(countAdmitted(
+                        _ -> 0,
+                        index -> commands.writeOrder(
+                                index % 100, ++requestId, 0, Side.BUY, TimeInForce.IOC, 99, 1, 0, 0)))
+                .isBetween(16_777, 16_777 * 5 / 4);
+    }
+
+    @Test
+    void aDealerWhoLeavesOnePostingInEachPageLeavesRoomForAnother() {
+        createEngines(1);
+        IntStream.range(1, SHARD_COUNT).forEach(shardId -> {
+            long firstId = requestId + 1;
+            IntStream.range(0, countAdmitted(_ -> shardId, _ -> writePost(1)))
+                    .filter(index -> index % 256 != 0)
+                    .forEach(index -> submitCommand(shardId, writeCancel(firstId + index)));
+        });
+
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isGreaterThan(ACCOUNT_LIMIT * 3 / 4);
     }
 
     private void createEngines(int siteCount) {
