@@ -20,6 +20,8 @@ back, timestamps stand still, so an age of 10 s reached back before postings tha
 **Time without a leader** is not in shard time. Reference time alone was rejected: it lags when all clocks are stepped forward, and the error would leave postings trading.
 An unstamped entry now carries the later of reference time and the wall clock, which bounds the acceptance whichever of them is wrong. The age is at least the time since that bound.
 
+**A deferral that began under earlier rules** had an age of 0. Seed 911,650 showed that at a replacement site, which starts with rules version 3. It now counts from the shard's first entry of version 5.
+
 **Still open.** The time without a leader goes uncounted up to the amount by which the clock was fast, and entirely if the site had no reference time. Take two runs in which a cut-off site
 restarts twice and accepts the mass cancel in between. One is down for a minute before the acceptance, with a clock that has lost that minute and regains it later. The other is down
 for a minute after it. Every reading is the same, and a posting from that minute must end in the first run. So it does in the second.

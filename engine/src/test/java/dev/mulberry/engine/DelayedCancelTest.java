@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.TimeInForce;
@@ -185,6 +186,36 @@ class DelayedCancelTest extends ThreeSiteFixture {
         assertThat(b.findEvents(EventType.FILL)).isEmpty();
         assertThat(c.engine.getPostingCount()).isZero();
         assertThat(c.findEvents(EventType.CANCELLED)).hasSize(1);
+    }
+
+    @Test
+    void repeatAtALaggingSiteSparesWhatFollowsItsFirstCopyBehindManyOlderMassCancels() {
+        venue.setIsolated(c.site, true);
+        for (int index = 0; index <= 10; index++) {
+            venue.advance(2000);
+            a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID + index, ALL_INSTRUMENTS));
+        }
+        a.offer(1, 90);
+        c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID + 10, ALL_INSTRUMENTS));
+
+        assertThat(healAndListPostingIds()).containsExactly(1L);
+    }
+
+    @Test
+    void deferralThatBeganUnderEarlierRulesCountsFromTheUpgrade() {
+        TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        site.rulesVersion = 4;
+        site.verified = false;
+        site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        site.rulesVersion = 5;
+        site.cancel(DEALER, 2, 1);
+        site.nowNanos += TimeUnit.SECONDS.toNanos(10);
+        site.verified = true;
+
+        site.runDueWork();
+
+        assertThat(site.findEvents(EventType.MASS_CANCELLED).getFirst().get(EventField.AGE_MILLIS))
+                .isBetween(9900L, 10_000L);
     }
 
     /** Wall time advances by a minute while shard time stands still. */

@@ -99,20 +99,20 @@ public final class CancelScopes extends RequestRows {
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
-        prependMassCancel(scope, origin, requestId, ageMillis);
+        prependMassCancel(scope, origin, requestId, ageMillis, RECENT_SLOT_COUNT - 1);
         coverKnownEvents(scope, origin);
     }
 
-    private void prependMassCancel(int scope, int origin, long requestId, long ageMillis) {
+    private void prependMassCancel(int scope, int origin, long requestId, long ageMillis, int evictedSlot) {
         // A sweep may be unfinished, so this must lower no cut-off.
         finalizeCutoffs(scope, Long.MAX_VALUE);
-        mergeOldestRecent(scope);
+        mergeRecent(scope, evictedSlot);
         long limit = computeLimit(origin, ageMillis);
-        prependRecent(scope, SLOT_IDS, requestId);
-        prependRecent(scope, SLOT_LIMITS, limit);
+        prependRecent(scope, evictedSlot, SLOT_IDS, requestId);
+        prependRecent(scope, evictedSlot, SLOT_LIMITS, limit);
         highestLimit.set(Math.max(highestLimit.get(), limit));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            prependRecent(scope, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
+            prependRecent(scope, evictedSlot, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
         }
     }
 
@@ -129,7 +129,7 @@ public final class CancelScopes extends RequestRows {
      * @param minTimestamp the earliest timestamp of such a copy
      */
     public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
-        prependMassCancel(scope, origin, requestId, ageMillis);
+        prependMassCancel(scope, origin, requestId, ageMillis, findEarliestRecent(scope));
         table.set(scope, FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
         table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
         coverKnownEvents(scope, origin);
@@ -197,9 +197,18 @@ public final class CancelScopes extends RequestRows {
 
     /** Raises the cut-off of {@code site} if a mass cancel covers its last event, and returns whether one does. */
     public boolean coverLastEvent(int scope, int site) {
+        return coverBySlots(scope, site, SLOT_COUNT);
+    }
+
+    /** Likewise for the recent mass cancels alone, whose ids are exact. */
+    public boolean coverLastEventByRecent(int scope, int site) {
+        return coverBySlots(scope, site, RECENT_SLOT_COUNT);
+    }
+
+    private boolean coverBySlots(int scope, int site, int slotCount) {
         long timestamp = logs.getLastTimestamp(site);
         boolean covered = false;
-        for (int slot = SLOT_COUNT - 1; scope != NO_ROW && slot >= 0; slot--) {
+        for (int slot = slotCount - 1; scope != NO_ROW && slot >= 0; slot--) {
             if (timestamp <= table.get(scope, SLOT_LIMITS + slot) && !hasImportedCopy(scope, site, slot)) {
                 raiseCutoff(scope, site, timestamp, findOrigin(scope, slot), table.get(scope, SLOT_IDS + slot));
                 covered = true;
@@ -327,8 +336,17 @@ public final class CancelScopes extends RequestRows {
         return origin;
     }
 
-    private void mergeOldestRecent(int scope) {
-        int oldest = RECENT_SLOT_COUNT - 1;
+    /** A site with a backlog can apply a mass cancel before it imports any number of older ones. */
+    private int findEarliestRecent(int scope) {
+        int earliest = 0;
+        for (int slot = 1; slot < RECENT_SLOT_COUNT; slot++) {
+            earliest =
+                    table.get(scope, SLOT_LIMITS + slot) <= table.get(scope, SLOT_LIMITS + earliest) ? slot : earliest;
+        }
+        return earliest;
+    }
+
+    private void mergeRecent(int scope, int oldest) {
         int origins = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             origins |= table.get(scope, getCopyColumns(site) + oldest) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
@@ -343,8 +361,8 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    private void prependRecent(int scope, int firstColumn, long value) {
-        for (int column = firstColumn + RECENT_SLOT_COUNT - 1; column > firstColumn; column--) {
+    private void prependRecent(int scope, int evictedSlot, int firstColumn, long value) {
+        for (int column = firstColumn + evictedSlot; column > firstColumn; column--) {
             table.set(scope, column, table.get(scope, column - 1));
         }
         table.set(scope, firstColumn, value);

@@ -139,20 +139,22 @@ final class DeferredCancels {
 
     /** Never exceeds the advance of hybrid time, which stands still after clocks were set back. A higher age would spare earlier postings. */
     private long computeDeferralMillis(int row) {
-        long hybridMillis =
-                Math.max(0, readHybridTime() - queue.get(row, ACCEPTANCE_TIMESTAMP)) / ShardClock.NANOS_PER_MILLI;
-        long shardMillis =
-                (clock.getShardTimeNanos() - queue.get(row, ACCEPTANCE_SHARD_NANOS)) / SHARD_NANOS_PER_AGE_MILLI;
+        boolean precedesUpgrade = queue.get(row, DEFERRAL_CLOCK) == 0;
+        if (precedesUpgrade && clock.getUpgradeTimestamp() == 0) {
+            return 0;
+        }
+        long startTimestamp = precedesUpgrade ? clock.getUpgradeTimestamp() : queue.get(row, ACCEPTANCE_TIMESTAMP);
+        long startShardNanos = precedesUpgrade ? clock.getUpgradeShardNanos() : queue.get(row, ACCEPTANCE_SHARD_NANOS);
+        long hybridMillis = Math.max(0, readHybridTime() - startTimestamp) / ShardClock.NANOS_PER_MILLI;
+        long shardMillis = (clock.getShardTimeNanos() - startShardNanos) / SHARD_NANOS_PER_AGE_MILLI;
         // Unlike shard time, this includes the time without a leader.
         long latestNanos = queue.get(row, LATEST_ACCEPTANCE_NANOS);
         long wallMillis = latestNanos == HybridTimestamp.UNSTAMPED
                 ? 0
                 : (clock.getWallNanos() - latestNanos) / ShardClock.NANOS_PER_MILLI;
-        return switch (queue.getInt(row, DEFERRAL_CLOCK)) {
-            case HYBRID_CLOCK -> hybridMillis;
-            case SHARD_CLOCK -> Math.min(hybridMillis, Math.max(shardMillis, wallMillis));
-            default -> 0;
-        };
+        return queue.get(row, DEFERRAL_CLOCK) == HYBRID_CLOCK
+                ? hybridMillis
+                : Math.min(hybridMillis, Math.max(shardMillis, wallMillis));
     }
 
     private long readHybridTime() {

@@ -179,12 +179,20 @@ public final class MassCancels {
         sweep.startSweep(request.accountId);
     }
 
+    /** A cut-off keeps the id that first raised it, and a merged slot's may be one that the posting's site had already applied. */
+    private boolean coverLastEvent(int scope, int origin) {
+        if (datesFromEarliestCopy()) {
+            scopes.coverLastEventByRecent(scope, origin);
+        }
+        return scopes.coverLastEvent(scope, origin);
+    }
+
     /** The posting's own site may be lost before it learns of the mass cancel or the disable. */
     private void onImportedPosting(int origin, Event posted) {
         int accountId = posted.getAccountId();
         if (scopes.mayCoverTimestamp(posted.getTimestamp())
-                && (scopes.coverLastEvent(scopes.findScope(accountId, posted.getInstrumentId()), origin)
-                        || scopes.coverLastEvent(scopes.findScope(accountId, ALL_INSTRUMENTS), origin))) {
+                && (coverLastEvent(scopes.findScope(accountId, posted.getInstrumentId()), origin)
+                        || coverLastEvent(scopes.findScope(accountId, ALL_INSTRUMENTS), origin))) {
             sweep.startSweep(accountId);
         }
         if (state.controls().getInstruments().isDelisted(posted.getInstrumentId())) {

@@ -28,6 +28,11 @@ public final class ShardClock {
     /** The highest timestamp before that, with room for those that follow while the hybrid clock stands still. */
     private long setbackEndTimestamp;
 
+    /** Hybrid time and shard time at the first entry of {@link #DEADLINE_RULES_VERSION}. The former is 0 before it. */
+    private long upgradeTimestamp;
+
+    private long upgradeShardNanos;
+
     /** Elapsed time minus shard time. */
     private long gapSumNanos;
 
@@ -49,6 +54,8 @@ public final class ShardClock {
         store.addScalar("shardClock.setbackStartNanos", () -> setbackStartNanos, value -> setbackStartNanos = value);
         store.addScalar(
                 "shardClock.setbackEndTimestamp", () -> setbackEndTimestamp, value -> setbackEndTimestamp = value);
+        store.addScalar("shardClock.upgradeTimestamp", () -> upgradeTimestamp, value -> upgradeTimestamp = value);
+        store.addScalar("shardClock.upgradeShardNanos", () -> upgradeShardNanos, value -> upgradeShardNanos = value);
         store.addScalar("shardClock.gapSumNanos", () -> gapSumNanos, value -> gapSumNanos = value);
         store.addScalar(
                 "shardClock.referenceOffsetNanos", () -> referenceOffsetNanos, value -> referenceOffsetNanos = value);
@@ -62,6 +69,10 @@ public final class ShardClock {
     /** Takes the bounds of reference time from the current entry, and adds the gap before a leadership's first stamped entry. */
     public void recordReferenceTime(long earliestNanos, long latestNanos, boolean newLeadership) {
         latestTimeNanos = latestNanos;
+        if (upgradeTimestamp == 0) {
+            upgradeTimestamp = Math.max(lastTimestamp + 1, wallNanos);
+            upgradeShardNanos = shardTimeNanos;
+        }
         if (wallNanos == HybridTimestamp.UNSTAMPED) {
             return;
         }
@@ -91,6 +102,14 @@ public final class ShardClock {
     /** Returns an upper bound of the entry's time, even if it is unstamped, or {@code UNSTAMPED} if its leader had no reference time. */
     public long getLatestTimeNanos() {
         return latestTimeNanos;
+    }
+
+    public long getUpgradeTimestamp() {
+        return upgradeTimestamp;
+    }
+
+    public long getUpgradeShardNanos() {
+        return upgradeShardNanos;
     }
 
     public long getElapsedNanos() {
