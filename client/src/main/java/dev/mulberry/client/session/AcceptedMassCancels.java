@@ -41,13 +41,22 @@ final class AcceptedMassCancels {
     /** Returns the time since {@code massCancel} was first accepted, or 0 if that is unknown. */
     long getAgeMillis(MassCancel massCancel) {
         return findAcceptance(massCancel)
-                .map(acceptance -> acceptance.initialAgeMillis
-                        + (nanoClock.getAsLong() - acceptance.timeNanos) / NANOS_PER_AGE_MILLI)
+                .map(acceptance -> acceptance.initialAgeMillis + getMillisSince(acceptance.timeNanos))
                 .orElse(0L);
+    }
+
+    /** Returns the source of the age of a mass cancel that is accepted now. */
+    LongSupplier createAgeSource() {
+        long acceptanceNanos = nanoClock.getAsLong();
+        return () -> getMillisSince(acceptanceNanos);
     }
 
     void forEach(Consumer<MassCancel> action) {
         acceptancesByScope.values().forEach(acceptance -> action.accept(acceptance.massCancel));
+    }
+
+    private long getMillisSince(long timeNanos) {
+        return (nanoClock.getAsLong() - timeNanos) / NANOS_PER_AGE_MILLI;
     }
 
     private Optional<Acceptance> findAcceptance(MassCancel massCancel) {

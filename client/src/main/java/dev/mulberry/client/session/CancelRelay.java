@@ -166,6 +166,9 @@ final class CancelRelay {
         private void reportAcceptance(Request cancel) {
             acceptedSincePoll = true;
             if (overdueCancelsById.remove(cancel.requestId(), cancel) && requests.isUnanswered(cancel)) {
+                if (cancel instanceof MassCancel massCancel) {
+                    requests.onMassCancelRelayed(massCancel);
+                }
                 listener.onCancelRelayed(cancel, site);
             }
         }

@@ -17,6 +17,7 @@ import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -46,6 +47,9 @@ final class PendingRequests {
     /** A low {@code maxPendingRequests} must not keep an application from cancelling all that it has placed over time. */
     private static final long MIN_CANCEL_LIMIT = 131_072;
 
+    /** Lets a session that is at its limit of cancels still end all that it has. */
+    private static final long MASS_CANCEL_RESERVE = 1024;
+
     private static final class Entry {
         final Request request;
         final long expiryNanos;
@@ -64,6 +68,10 @@ final class PendingRequests {
 
         /** The listener has heard that this site accepted an earlier copy. */
         boolean acceptanceReported;
+
+        /** Null until another site has accepted a relayed copy of this mass cancel, or of one that supersedes it. */
+        @Nullable
+        LongSupplier relayedAgeMillis;
 
         /** Null until a report shows that an earlier copy ran. */
         @Nullable
@@ -202,6 +210,22 @@ final class PendingRequests {
         }
     }
 
+    /** Records that another site has accepted the unanswered {@code massCancel}. With an age, it ends earlier requests only by name. */
+    void onMassCancelRelayed(MassCancel massCancel) {
+        acceptedMassCancels.addMassCancel(massCancel, /* ageNanos= */ 0);
+        long expiryNanos = entriesById.get(massCancel.requestId()).expiryNanos;
+        LongSupplier ageSource = acceptedMassCancels.createAgeSource();
+        for (Entry entry : selectEntries(earlier ->
+                earlier.request.requestId() <= massCancel.requestId() && earlier.expiryNanos <= expiryNanos)) {
+            uncertainRequests.addRequest(entry.request);
+            if (entry.relayedAgeMillis == null
+                    && entry.request instanceof MassCancel
+                    && Objects.equals(entry.request.instrument(), massCancel.instrument())) {
+                entry.relayedAgeMillis = ageSource;
+            }
+        }
+    }
+
     /** Returns whether a request has been answered since the previous call. */
     boolean takeAnswered() {
         boolean result = answered;
@@ -228,6 +252,7 @@ final class PendingRequests {
         long maxCount = request.isCancel()
                 ? Math.max(MIN_CANCEL_LIMIT, 2L * options.getMaxPendingRequests())
                 : options.getMaxPendingRequests();
+        maxCount += request instanceof MassCancel ? MASS_CANCEL_RESERVE : 0;
         if (existing == null && unansweredCount >= maxCount) {
             rejectCopy(
                     request,
@@ -289,12 +314,11 @@ final class PendingRequests {
         return recordRepeatedReport(report.requestId(), report) || endsOrder;
     }
 
-    /** Returns the cancel with {@code requestId} if it is accepted and not final, also while the session repeats it. */
+    /** Returns the cancel with {@code requestId} if it is not final. A site may have accepted an earlier copy of an unanswered one. */
     @Nullable
     Cancel findAcceptedCancel(long requestId) {
         Entry entry = entriesById.get(requestId);
-        Request request =
-                entry != null && entry.isRepeatOfAcceptedCancel() ? entry.request : acceptedCancelsById.get(requestId);
+        Request request = entry != null ? entry.request : acceptedCancelsById.get(requestId);
         return request instanceof Cancel cancel ? cancel : null;
     }
 
@@ -313,6 +337,7 @@ final class PendingRequests {
     void retryAcceptedCancel(Cancel cancel) {
         if (cancel.equals(findAcceptedCancel(cancel.requestId()))) {
             Entry entry = Entry.ofAcceptedCancel(cancel);
+            entry.acceptanceReported = !isUnanswered(cancel);
             putEntry(entry);
             rejectedEntries.add(entry);
         }
@@ -648,7 +673,9 @@ final class PendingRequests {
     private void writeEntry(Entry entry, FrameWriter writer) {
         long ageMillis = 0;
         if (entry.request instanceof MassCancel massCancel) {
-            ageMillis = acceptedMassCancels.getAgeMillis(massCancel);
+            ageMillis = entry.relayedAgeMillis != null
+                    ? entry.relayedAgeMillis.getAsLong()
+                    : acceptedMassCancels.getAgeMillis(massCancel);
             if (ageMillis == 0
                     && (entry.uncertain
                             || isRelay

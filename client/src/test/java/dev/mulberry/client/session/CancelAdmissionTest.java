@@ -10,6 +10,7 @@ import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.ReportType;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The library neither refuses a cancel nor drops one without notice. */
 class CancelAdmissionTest extends SessionFixture {
@@ -41,6 +42,25 @@ class CancelAdmissionTest extends SessionFixture {
 
         assertEvents();
         assertThat(site.getActive().requestIds).hasSize(10);
+    }
+
+    @Test
+    void massCancelIsSentAtTheLimitOfUnansweredCancels() {
+        fillSessionWithCancels();
+
+        sendAcceptedMassCancel(MassCancel.ofAllInstruments(200_000));
+
+        assertEvents("accepted 200000");
+    }
+
+    @Test
+    @ExpectedToFail("A session keeps each unanswered cancel, and its memory is bounded")
+    void cancelIsSentAtTheLimitOfUnansweredCancels() {
+        fillSessionWithCancels();
+
+        sendRequest(new Cancel(200_000, BOND, 1));
+
+        assertThat(site.getActive().requestIds).endsWith(200_000L);
     }
 
     @Test
@@ -100,6 +120,12 @@ class CancelAdmissionTest extends SessionFixture {
     @Override
     public void onCancelRepeatAbandoned(Request cancel) {
         events.add("abandoned " + cancel.requestId());
+    }
+
+    private void fillSessionWithCancels() {
+        startSession(OPTIONS);
+        LongStream.rangeClosed(1, 131_072)
+                .forEach(targetId -> core.sendRequest(new Cancel(1 + targetId, BOND, targetId)));
     }
 
     private void sendAcceptedMassCancel(MassCancel massCancel) {

@@ -56,6 +56,27 @@ class CancelRelayTest extends SessionFixture {
     }
 
     @Test
+    void originalsOfARelayedMassCancelCarryItsAgeAndNameTheEarlierOrders() {
+        startSession(OPTIONS);
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        killActiveNode();
+        advanceMillis(2000);
+        sendOrder(1);
+        sendRequest(new MassCancel(2, null));
+        sendRequest(new MassCancel(3, null));
+        sendOrder(4);
+        advanceMillis(DELAY_MILLIS);
+        siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(3));
+        advanceMillis(5000);
+
+        core.moveToSite(siteC, MovePolicy.ACCEPT_OLDER_STATE);
+        advanceMillis(100);
+
+        assertThat(siteC.getActive().massCancelAgesMillis).hasSize(2).allMatch(age -> age > 4900 && age <= 5100);
+        assertThat(siteC.getActive().withdrawnIds).containsOnly(1L);
+    }
+
+    @Test
     void massCancelWithdrawsTheEarlierOrdersThatWaitAtTheFirstSite() {
         startSession(OPTIONS);
         sendOrder(1);

@@ -116,6 +116,7 @@ final class FakeSite implements Connector {
         final Listener listener;
         final FrameWriter output = new FrameWriter();
         final List<Long> withdrawnIds = new ArrayList<>();
+        final List<Long> massCancelAgesMillis = new ArrayList<>();
         final List<Long> requestIds = new ArrayList<>();
         final List<Integer> templateIds = new ArrayList<>();
         final List<Long> unconfirmedPositions = new ArrayList<>();
@@ -254,8 +255,11 @@ final class FakeSite implements Connector {
                     long targetRequestId = cancel.targetRequestId();
                     argumentWritersById.put(cancel.requestId(), report -> report.targetRequestId(targetRequestId));
                 }
-                case MassCancelDecoder.TEMPLATE_ID ->
-                    requestIds.add(frame.decode(new MassCancelDecoder()).requestId());
+                case MassCancelDecoder.TEMPLATE_ID -> {
+                    MassCancelDecoder massCancel = frame.decode(new MassCancelDecoder());
+                    requestIds.add(massCancel.requestId());
+                    massCancelAgesMillis.add(massCancel.ageMillis());
+                }
                 case WithdrawRequestDecoder.TEMPLATE_ID ->
                     withdrawnIds.add(frame.decode(new WithdrawRequestDecoder()).targetRequestId());
                 case LimitReportsDecoder.TEMPLATE_ID ->

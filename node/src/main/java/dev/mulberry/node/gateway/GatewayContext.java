@@ -6,6 +6,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Pacer;
 import dev.mulberry.protocol.FrameWriterPool;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.storage.BackgroundExecutor;
@@ -192,7 +193,18 @@ final class GatewayContext {
     void rejectCommand(PendingCommand command, Rejection rejection) {
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
         if (massCancel == null || !massCancel.refused) {
-            rejectRequest(command.getSession(), command.requestId, rejection);
+            boolean mayRunInOtherShards = massCancel != null
+                    && command.instrumentId == Protocol.ALL_INSTRUMENTS
+                    && Protocol.isTransient(rejection.getReason());
+            rejectRequest(
+                    command.getSession(),
+                    command.requestId,
+                    mayRunInOtherShards
+                            ? new Rejection(
+                                    Reason.OUTCOME_UNKNOWN,
+                                    "one shard refused the mass cancel as " + rejection.getReason()
+                                            + ", and the others may have run it")
+                            : rejection);
         }
         if (massCancel != null) {
             massCancel.refused = true;

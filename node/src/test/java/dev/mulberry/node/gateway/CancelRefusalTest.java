@@ -76,6 +76,19 @@ class CancelRefusalTest extends VenueFixture {
     @Test
     @ExpectedToFail("The shard with the target runs it, and a shard without one refuses it")
     void massCancelOfAllInstrumentsThatEndsAPostingIsNotRefused() {
+        cancelAllBeyondTheDiskAllowance();
+
+        assertThat(dealer.reasons).isEmpty();
+    }
+
+    @Test
+    void massCancelThatOnlySomeShardsRunIsNotReportedAsHavingChangedNothing() {
+        cancelAllBeyondTheDiskAllowance();
+
+        assertThat(dealer.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
+    }
+
+    private void cancelAllBeyondTheDiskAllowance() {
         for (int shardId = 0; shardId < FakeVenue.SHARD_COUNT; shardId++) {
             venue.getLeader(FakeVenue.SITE_A, shardId).getNodeContext().setDiskNearlyFull(true);
         }
@@ -88,7 +101,6 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(500);
 
         assertThat(leader.getEngine().getPostingCount()).isZero();
-        assertThat(dealer.reasons).isEmpty();
     }
 
     private void assertRemoteOrderIsCancelledAfter(int ineffectiveCancelCount) {

@@ -159,7 +159,7 @@ class FairnessTest extends VenueFixture {
         flooder.sendTogether(() -> LongStream.rangeClosed(1, 5000).forEach(flooder::cancelAll));
         venue.runMillis(1000);
         assertThat(dealer.reasons).hasSize(5000 - 4096).containsOnly(Reason.DISK_FULL);
-        assertThat(flooder.reasons).hasSize(5000 - 4096).containsOnly(Reason.DISK_FULL);
+        assertThat(flooder.reasons).hasSize(5000 - 4096).containsOnly(Reason.OUTCOME_UNKNOWN);
 
         dealer.cancel(6000, 0, 1);
         trader.cancelAll(1);

@@ -1,0 +1,55 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.protocol.CancelEndedEncoder;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resent cancel whose final report the stream has passed reads that report when it gets {@code CancelEnded}. */
+class ResentCancelTest extends SessionFixture {
+    @BeforeEach
+    void resendCancel() {
+        startSession(OPTIONS);
+        site.getActive().sendStreamPosition(20);
+        sendRequest(new Cancel(2, BOND, 1));
+    }
+
+    @Test
+    void finalReportIsReadAfterAFailoverHasInterruptedTheRepeatedAnswer() {
+        repeatAcceptance();
+        killActiveNode();
+        repeatAcceptance();
+
+        assertCancelEndedStartsStatusQuery();
+    }
+
+    @Test
+    void finalReportIsReadIfTheStreamOvertakesTheRepeatedAnswer() {
+        assertCancelEndedStartsStatusQuery();
+    }
+
+    private void repeatAcceptance() {
+        site.getActive()
+                .sendReport(
+                        2,
+                        10,
+                        report -> report.reportType(ReportType.CANCEL_PENDING)
+                                .flags()
+                                .terminal(false)
+                                .duplicate(true));
+        assertEvents("repeated 2");
+    }
+
+    private void assertCancelEndedStartsStatusQuery() {
+        site.getActive()
+                .sendMessage(
+                        new CancelEndedEncoder(), ended -> ended.requestId(2).instrumentId(BOND.id()));
+        advanceMillis(5);
+
+        assertThat(site.getActive().templateIds).contains(RequestStatusQueryDecoder.TEMPLATE_ID);
+    }
+}
