@@ -46,6 +46,7 @@ public final class NodeContext {
     private volatile boolean draining;
     private volatile Set<Integer> outOfServiceNodeIds = Set.of();
     private volatile boolean warmingUp;
+    private volatile boolean certificateExpired;
     private volatile boolean shuttingDown;
     private volatile Supplier<String> otherSiteAddresses = () -> "";
 
@@ -231,6 +232,14 @@ public final class NodeContext {
 
     public void setWarmingUp(boolean warmingUp) {
         this.warmingUp = warmingUp;
+    }
+
+    public boolean isCertificateExpired() {
+        return certificateExpired;
+    }
+
+    public void setCertificateExpired(boolean certificateExpired) {
+        this.certificateExpired = certificateExpired;
     }
 
     /** Returns whether a shard that this node leads has recently been importing another site's backlog. */
