@@ -28,4 +28,4 @@ library had reported `UNAVAILABLE` by then, which was untrue: an unanswered oper
 (`unansweredCommandHasAnUnknownOutcome`). The fault keeps its cut until every command is refused or its last copy has expired.
 
 **Cost.** Availability. A retirement needs a leader with a valid clock for every shard at both survivors, their direct link, and this release at both.
-If the operator's site is lost for good in the round trip after the consent, it cannot be retired, just as if it had been lost a moment later.
+At first, an operator's site that was lost just after the consent [could not be retired](site-lost-during-its-retire-command.md).

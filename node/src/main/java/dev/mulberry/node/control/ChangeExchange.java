@@ -10,6 +10,7 @@ import dev.mulberry.node.control.codec.FetchChangesEncoder;
 import dev.mulberry.node.control.codec.FetchHeadEncoder;
 import dev.mulberry.node.control.codec.RelayedHeadDecoder;
 import dev.mulberry.node.control.codec.RelayedHeadEncoder;
+import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
@@ -124,6 +125,11 @@ final class ChangeExchange {
         return streamOtherActiveSites().allMatch(source -> source.reachedSiteTransitionCount == siteTransitionCount);
     }
 
+    /** Returns how many retire and join orders {@code site} held in the part of its log that this leader has imported, or -1. */
+    int getSiteTransitionCount(int site) {
+        return sources.get(site).reachedSiteTransitionCount;
+    }
+
     /** Returns whether a second site, if there is one, holds this site's whole log. */
     boolean isLogConfirmed() {
         return streamOtherActiveSites().findAny().isEmpty()
@@ -221,6 +227,10 @@ final class ChangeExchange {
         if (!start.equals(source.cursor) && !state.getLog().startsWith(start)) {
             return;
         }
+        boolean mayRetireSource = group.hasUnappliedChanges()
+                || RetirementProposal.findOpenConsent(state, node.getSite())
+                        .filter(consent -> consent.target() == site)
+                        .isPresent();
         Prefix previousCursor = source.cursor;
         source.cursor = start;
         for (ChangeBatchDecoder.ChangesDecoder row : batch.changes()) {
@@ -231,6 +241,10 @@ final class ChangeExchange {
             }
             if (site == node.getSite()) {
                 state.applyChange(change);
+            } else if (mayRetireSource && isNewRetireOrder(change, site)) {
+                // If the source is retired, its order is void. Otherwise the next head has the order fetched again.
+                source.nextFetchNanos = nowNanos;
+                return;
             } else if (!importChange(change)) {
                 return;
             }
@@ -240,6 +254,17 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos;
             fetchIfBehind(site, nowNanos);
         }
+    }
+
+    /** Returns whether {@code change} retires a site other than {@code sourceSite}, and this site lacks it. */
+    private boolean isNewRetireOrder(Change change, int sourceSite) {
+        ControlMessage message = change.getMessage();
+        if (message.getTemplateId() != SetSiteStateDecoder.TEMPLATE_ID
+                || state.getLog().containsChange(change.getId())) {
+            return false;
+        }
+        SetSiteStateDecoder order = message.decode(new SetSiteStateDecoder());
+        return order.retired() != 0 && order.site() != sourceSite;
     }
 
     /** Returns whether later changes may follow. A start of this site is skipped: if the log lacks it, that is the evidence of a rollback. */

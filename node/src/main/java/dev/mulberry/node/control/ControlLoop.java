@@ -92,7 +92,8 @@ public final class ControlLoop implements Loop {
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
-        RetirementCoordinator retirements = new RetirementCoordinator(node, loop, this, state, writer, status);
+        RetirementCoordinator retirements =
+                new RetirementCoordinator(node, loop, this, state, exchange, writer, status);
         retirements.registerCommands(server);
         addService(retirements);
         addService(new SiteStartRecorder(node, loop, this, group, state, exchange, writer));

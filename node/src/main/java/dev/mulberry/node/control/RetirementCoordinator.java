@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.LoopContext;
@@ -12,6 +13,7 @@ import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -25,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>The other survivor logs its consent, which binds it until it imports the outcome.
  *   <li>The operator's site logs the retire order if it has imported that consent in time, and otherwise withdraws the
  *       proposal. A new leader withdraws its predecessor's.
+ *   <li>The other survivor imports the order, which decides it. Until then it is {@link ProvisionalRetirements provisional}.
  * </ol>
  *
- * <p>Retirements of two different sites have a survivor in common, so at most one of them is decided. Confined to the
- * control loop.
+ * <p>If no outcome arrives, the other two may retire the operator's site, and {@link ChangeExchange} then imports no order from it.
+ * Retirements of two different sites have a survivor in common, so at most one of them is decided. Confined to the control loop.
  */
 final class RetirementCoordinator implements PeriodicService {
     private static final String CONSENT_COMMAND = "site.consent";
@@ -40,6 +43,9 @@ final class RetirementCoordinator implements PeriodicService {
     private static final Duration CONSENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
+    /** A consent excludes the proposer's own retirement for this long, so that concurrent commands do not void each other's orders. */
+    private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(15);
+
     private record Attempt(RetirementProposal proposal, CompletableFuture<ChangeResult> result) {}
 
     private record Waiter(BooleanSupplier condition, long expiryNanos, CompletableFuture<Boolean> isSatisfied) {}
@@ -48,10 +54,13 @@ final class RetirementCoordinator implements PeriodicService {
     private final LoopContext loop;
     private final ControlLoop control;
     private final ReferenceState state;
+    private final ChangeExchange exchange;
     private final ChangeWriter writer;
     private final StatusCommands status;
     private final List<Waiter> waiters = new ArrayList<>();
     private @Nullable Attempt attempt;
+    private @Nullable RetirementProposal observedConsent;
+    private long consentExpiryNanos;
     private CompletableFuture<Long> cleanup = CompletableFuture.completedFuture(0L);
 
     RetirementCoordinator(
@@ -59,12 +68,14 @@ final class RetirementCoordinator implements PeriodicService {
             LoopContext loop,
             ControlLoop control,
             ReferenceState state,
+            ChangeExchange exchange,
             ChangeWriter writer,
             StatusCommands status) {
         this.node = node;
         this.loop = loop;
         this.control = control;
         this.state = state;
+        this.exchange = exchange;
         this.writer = writer;
         this.status = status;
     }
@@ -84,6 +95,12 @@ final class RetirementCoordinator implements PeriodicService {
     @Override
     public long poll() {
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        RetirementProposal consent =
+                RetirementProposal.findOpenConsent(state, node.getSite()).orElse(null);
+        if (!Objects.equals(consent, observedConsent)) {
+            observedConsent = consent;
+            consentExpiryNanos = nowNanos + OUTCOME_TIMEOUT.toNanos();
+        }
         for (Waiter waiter : List.copyOf(waiters)) {
             boolean isSatisfied = waiter.condition().getAsBoolean();
             if (isSatisfied || nowNanos >= waiter.expiryNanos()) {
@@ -119,7 +136,8 @@ final class RetirementCoordinator implements PeriodicService {
                 proposal,
                 writer.commitEdit(false, changes -> writeProposal(invocation, proposal, changes))
                         .thenCompose(_ -> obtainConsent(proposal, surveyExpiryNanos))
-                        .thenCompose(obstacle -> commitOutcome(invocation, proposal, obstacle)));
+                        .thenCompose(obstacle -> commitOutcome(invocation, proposal, obstacle))
+                        .thenCompose(result -> awaitDecision(proposal, result)));
         return attempt.result();
     }
 
@@ -192,6 +210,11 @@ final class RetirementCoordinator implements PeriodicService {
                         return "retiring site " + targetName + " needs both other sites, but " + refusal.get()
                                 + ". Nothing changed";
                     }
+                    if (!isDecided(invocation, proposal)) {
+                        changes.putSetting(
+                                ProvisionalRetirements.getKey(node.getSite(), proposal.target()),
+                                proposal.formatValue());
+                    }
                     changes.setSiteState(proposal.target(), new SiteState(incarnation, true));
                     changes.completeCommand(invocation.commandId());
                     return "retired incarnation " + incarnation + " of site " + targetName;
@@ -199,6 +222,21 @@ final class RetirementCoordinator implements PeriodicService {
                 .thenApply(result -> {
                     if (!state.getLog().containsChange(invocation.commandId())) {
                         throw new CommandException(Reason.UNAVAILABLE, result.summary());
+                    }
+                    return result;
+                });
+    }
+
+    private CompletableFuture<ChangeResult> awaitDecision(RetirementProposal proposal, ChangeResult result) {
+        return waitUntil(
+                        () -> !ProvisionalRetirements.isProvisional(state.getData(), node.getSite(), proposal.target()),
+                        CONSENT_TIMEOUT)
+                .thenApply(isDecided -> {
+                    if (!isDecided) {
+                        throw new CommandException(
+                                Reason.OUTCOME_UNKNOWN,
+                                "site " + NodeId.formatSiteName(getThirdSite(proposal))
+                                        + " has not acknowledged the order, which takes effect once it does; repeat the command");
                     }
                     return result;
                 });
@@ -245,14 +283,20 @@ final class RetirementCoordinator implements PeriodicService {
             }
         }
         return RetirementProposal.findOpenConsent(state, node.getSite())
-                .filter(consent -> consent.target() != proposal.target())
+                .filter(consent -> consent.target() != proposal.target() && !hasExpired(consent))
                 .map(this::describeConsent);
+    }
+
+    private boolean hasExpired(RetirementProposal consent) {
+        return consent.equals(observedConsent) && loop.getTimeSource().getMonotonicNanos() >= consentExpiryNanos;
     }
 
     private String describeConsent(RetirementProposal consent) {
         return "site " + NodeId.formatSiteName(node.getSite()) + " has consented to retire site "
                 + NodeId.formatSiteName(consent.target()) + ", and needs a link to site "
-                + NodeId.formatSiteName(consent.proposer()) + " to learn the outcome";
+                + NodeId.formatSiteName(consent.proposer())
+                + " to learn the outcome. If that site is lost, it can be retired "
+                + OUTCOME_TIMEOUT.toSeconds() + " s after the consent";
     }
 
     private static String describeRefusal(int site, CommandException refusal) {
@@ -283,7 +327,7 @@ final class RetirementCoordinator implements PeriodicService {
                 && !state.getData().isOwnInstallationRetired();
     }
 
-    /** Returns the keys of this site's proposal if no command waits for it, and of its consent if that no longer binds. */
+    /** Returns the keys of this site's proposal if no command waits for it, of its consent if that no longer binds, and of its settled orders. */
     private List<String> listObsoleteKeys() {
         List<String> keys = new ArrayList<>();
         if (attempt == null || attempt.result().isDone()) {
@@ -292,8 +336,26 @@ final class RetirementCoordinator implements PeriodicService {
         if (RetirementProposal.findOpenConsent(state, node.getSite()).isEmpty()) {
             keys.add(RetirementProposal.getConsentKey(node.getSite()));
         }
+        for (int target = 0; target < state.getData().getSiteCount(); target++) {
+            String key = ProvisionalRetirements.getKey(node.getSite(), target);
+            String value = state.getData().getSettings().get(key);
+            if (value != null && isOrderSettled(RetirementProposal.parseValue(value))) {
+                keys.add(key);
+            }
+        }
         keys.retainAll(state.getData().getSettings().keySet());
         return keys;
+    }
+
+    /**
+     * Returns whether the order was lost in a change of leader, or the other survivor holds it. That site's own retirement implies
+     * that it did, since the target's logs must be closed first.
+     */
+    private boolean isOrderSettled(RetirementProposal proposal) {
+        int thirdSite = getThirdSite(proposal);
+        return state.countSiteTransitions() == proposal.siteTransitionCount()
+                || exchange.getSiteTransitionCount(thirdSite) > proposal.siteTransitionCount()
+                || state.getData().getSiteState(thirdSite).retired();
     }
 
     private CompletableFuture<Boolean> waitUntil(BooleanSupplier condition, Duration timeout) {

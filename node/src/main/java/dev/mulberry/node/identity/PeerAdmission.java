@@ -1,6 +1,7 @@
 package dev.mulberry.node.identity;
 
 import dev.mulberry.clock.TimeSource;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -65,7 +66,9 @@ public final class PeerAdmission {
 
     private int getCurrentIncarnation(int site) {
         ReferenceData data = node.getReferenceData();
-        return data.isLoaded() ? data.getSiteState(site).incarnation() : PeerIdentity.UNKNOWN_INCARNATION;
+        return data.isLoaded() && !ProvisionalRetirements.isProvisional(data, node.getSite(), site)
+                ? data.getSiteState(site).incarnation()
+                : PeerIdentity.UNKNOWN_INCARNATION;
     }
 
     private boolean admitIncarnation(int peerId, SiteIdentity identity) {

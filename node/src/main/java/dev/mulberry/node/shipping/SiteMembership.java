@@ -2,6 +2,8 @@ package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.reference.ProvisionalRetirements;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
@@ -99,11 +101,14 @@ final class SiteMembership {
 
     /** A retirement needs a second site that answers. A join does not, since that site may have been lost too. */
     private void followOrder(ShardEngine engine, int site, boolean hasPeerAnswered) {
-        SiteState order = shard.getNodeContext().getReferenceData().getSiteState(site);
+        ReferenceData data = shard.getNodeContext().getReferenceData();
+        SiteState order = data.getSiteState(site);
         int incarnation = getAdmittedIncarnation(engine, site);
         boolean isReplaced = order.incarnation() > incarnation;
         if (!engine.isRetired(site, incarnation)) {
-            if (hasPeerAnswered && (isReplaced || (order.incarnation() == incarnation && order.retired()))) {
+            if (hasPeerAnswered
+                    && (isReplaced || (order.incarnation() == incarnation && order.retired()))
+                    && !ProvisionalRetirements.isProvisional(data, localSite, site)) {
                 proposeCommand(commands.writeRetireSite(site, incarnation));
             }
         } else if (isReplaced && engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF) {

@@ -13,17 +13,18 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retirement is one decision of both surviving sites, and a command that fails leaves nothing in force. */
 class RetirementDecisionScenarioTest extends Scenario {
@@ -98,15 +99,61 @@ class RetirementDecisionScenarioTest extends Scenario {
         assertThat(listVoteTargets()).containsExactly("b");
     }
 
-    @Test
-    @ExpectedToFail("The consent binds site b until it learns whether site a has decided")
-    void siteThatIsLostDuringItsOwnCommandCanBeRetired() {
+    @ParameterizedTest
+    @CsvSource({"b", "c"})
+    void siteThatIsLostDuringItsOwnCommandCanBeRetired(String operatorSite) {
         var _ = sendRetireCommand("a", "c");
         waitForConsentOfSiteB();
         dropMessages(Links.around("a"));
         runForMillis(20_000);
+        simulation.declareSiteLost("a");
 
-        assertThat(simulation.awaitResult(sendRetireCommand("c", "a"))).contains("retired incarnation 0 of site a");
+        assertThat(simulation.awaitResult(sendRetireCommand(operatorSite, "a")))
+                .contains("retired incarnation 0 of site a");
+        assertLogCloses("b", "a");
+    }
+
+    /** Site a logs its order, which no other site receives until one of them has consented to retire site a. */
+    @ParameterizedTest
+    @CsvSource({"b, c", "c, b"})
+    void orderThatNoOtherSiteHoldsIsVoidOnceItsSiteIsRetired(String operatorSite, String consentingSite) {
+        CompletableFuture<String> firstCommand = sendRetireCommand("a", "c");
+        waitForConsentOfSiteB();
+        dropMessages(selectChanges("a", operatorSite));
+        Fault cut = dropMessages(selectChanges("a", consentingSite));
+        runForMillis(35_000);
+        assertThatThrownBy(() -> firstCommand.getNow("unanswered")).hasMessageContaining("OUTCOME_UNKNOWN");
+        assertThat(runCommand("a", "site.join", "c")).contains("joins as incarnation 1");
+        simulation.declareSiteLost("a");
+
+        var _ = sendRetireCommand(operatorSite, "a");
+        waitForConsent(consentingSite, "a");
+        Fault orderCut = dropMessages(selectChanges(operatorSite, consentingSite));
+        cut.heal();
+        runForMillis(2000);
+        orderCut.heal();
+        runForMillis(2000);
+
+        assertLogCloses("b", "a");
+        assertThat(listVoteTargets()).containsExactly("a");
+        assertThat(buyLocally(connectTrader("c"), 10)).isEqualTo(10);
+    }
+
+    @Test
+    void orderThatArrivesLateStillRetiresItsTarget() {
+        var _ = sendRetireCommand("a", "c");
+        waitForConsentOfSiteB();
+        Fault cut = dropMessages(selectChanges("a", "b c"));
+        runForMillis(35_000);
+        assertThat(listVoteTargets()).isEmpty();
+
+        simulation.declareSiteLost("c");
+        cyclePower("a");
+        cut.heal();
+        runForMillis(3000);
+
+        assertLogCloses("a", "c");
+        assertThat(runCommand("a", "status")).doesNotContain("retirement.");
     }
 
     @Test
@@ -161,15 +208,24 @@ class RetirementDecisionScenarioTest extends Scenario {
                 .sendQuery(Queries.runOperatorCommand("site.retire", List.of(List.of(target))));
     }
 
+    private static Predicate<Message> selectChanges(String sources, String destinations) {
+        return Links.oneWay(sources, destinations).and(Scenario::isChangeBatch);
+    }
+
     private void waitForConsentOfSiteB() {
+        waitForConsent("b", "c");
+    }
+
+    private void waitForConsent(String site, String target) {
         simulation.runUntil(
-                "site b has consented",
-                () -> simulation.getNodes("b").stream()
+                "site " + site + " has consented to retire site " + target,
+                () -> simulation.getNodes(site).stream()
                         .anyMatch(node -> node.getNode()
                                 .getContext()
                                 .getReferenceData()
                                 .getSettings()
-                                .containsKey("retirement.consent.b")));
+                                .getOrDefault("retirement.consent." + site, "")
+                                .startsWith(target)));
     }
 
     private void assertLogCloses(String site, String target) {

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
@@ -175,6 +176,11 @@ abstract class Scenario {
     static boolean isEventBatch(Message message) {
         return message.getSchemaId() == EventBatchDecoder.SCHEMA_ID
                 && MessageHeaders.getTemplateId(message.bytes(), 0) == EventBatchDecoder.TEMPLATE_ID;
+    }
+
+    static boolean isChangeBatch(Message message) {
+        return message.getSchemaId() == ChangeBatchDecoder.SCHEMA_ID
+                && MessageHeaders.getTemplateId(message.bytes(), 0) == ChangeBatchDecoder.TEMPLATE_ID;
     }
 
     static void restartOnDisk(SimulatedNode node, MemoryFileSystem disk) {

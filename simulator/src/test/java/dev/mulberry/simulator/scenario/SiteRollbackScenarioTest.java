@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.MovePolicy;
-import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.replica.ReplicaStatus;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
@@ -104,9 +102,7 @@ class SiteRollbackScenarioTest extends Scenario {
     void restartedSiteFillsNothingUntilTheOtherSitesHaveRecordedItsStart() {
         startCluster();
         postOffer(connectDealer("a"), 300);
-        Fault cut = dropMessages(Links.oneWay("c", "a b")
-                .and(message -> message.getSchemaId() == ChangeBatchDecoder.SCHEMA_ID
-                        && MessageHeaders.getTemplateId(message.bytes(), 0) == ChangeBatchDecoder.TEMPLATE_ID));
+        Fault cut = dropMessages(Links.oneWay("c", "a b").and(Scenario::isChangeBatch));
 
         cyclePower("c");
         runForMillis(4000);

@@ -1,0 +1,19 @@
+package dev.mulberry.node.reference;
+
+import dev.mulberry.node.runtime.NodeId;
+
+/**
+ * A site marks its own retire order as provisional, in a setting, until the other survivor holds it. The other two sites may retire
+ * the ordering site meanwhile, so nothing that they can see may depend on the order.
+ */
+public final class ProvisionalRetirements {
+    private ProvisionalRetirements() {}
+
+    public static String getKey(int orderingSite, int target) {
+        return "retirement.provisional." + NodeId.formatSiteName(orderingSite) + "." + NodeId.formatSiteName(target);
+    }
+
+    public static boolean isProvisional(ReferenceData data, int orderingSite, int target) {
+        return data.getSettings().containsKey(getKey(orderingSite, target));
+    }
+}
