@@ -59,7 +59,6 @@ class CancelRelayTest extends SessionFixture {
     void originalsOfARelayedMassCancelCarryItsAgeAndNameTheEarlierOrders() {
         startSession(OPTIONS);
         Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
-        killActiveNode();
         advanceMillis(2000);
         sendOrder(1);
         sendRequest(new MassCancel(2, null));
