@@ -23,26 +23,27 @@ final class CloseNumbers {
     /** The highest number whose halt each site has removed. It counts once the resume has removed all the halts that it saw. */
     private final int[] removedNumbersBySite = new int[NodeId.MAX_SITE_COUNT];
 
+    private final RestrictionNumbers numbers = new RestrictionNumbers();
+    private final RestrictionNumbers postingNumbers = new RestrictionNumbers();
+
     private int resumedNumber;
-    private int highestNumber;
-    private int highestPostingNumber;
     private int unnumberedCount;
     private int unnumberedPostingCount;
 
     int getCloseCount() {
-        return Math.max(highestNumber, unnumberedCount);
+        return Math.max(numbers.getDueNumber(), unnumberedCount);
     }
 
     int getPostingCloseCount() {
-        return Math.max(highestPostingNumber, unnumberedPostingCount);
+        return Math.max(postingNumbers.getDueNumber(), unnumberedPostingCount);
     }
 
     /** Returns the number of a close that is ordered now. A numbered close proves that every site has the rules for it. */
     int chooseNumber(int siteRulesVersion) {
-        if (siteRulesVersion < NUMBERED_CLOSE_RULES_VERSION && highestNumber == 0) {
+        if (siteRulesVersion < NUMBERED_CLOSE_RULES_VERSION && numbers.getHighestNumber() == 0) {
             return UNNUMBERED;
         }
-        int closeCount = getCloseCount();
+        int closeCount = Math.max(numbers.getHighestNumber(), unnumberedCount);
         boolean isRepeat = closeCount > resumedNumber
                 && closesByHaltId.values().stream().anyMatch(close -> close.number() == closeCount);
         return isRepeat ? closeCount : closeCount + 1;
@@ -57,7 +58,8 @@ final class CloseNumbers {
                 ? Optional.empty()
                 : closesByHaltId.values().stream()
                         .filter(close -> close.attribution().site() == site
-                                && (close.cancelPostings() ? highestPostingNumber : highestNumber) <= resumedNumber)
+                                && (close.cancelPostings() ? postingNumbers : numbers).getHighestNumber()
+                                        <= resumedNumber)
                         .findFirst();
     }
 
@@ -65,21 +67,28 @@ final class CloseNumbers {
         lastHaltIdsBySite[site] = haltId;
     }
 
-    void onClose(Close close) {
+    void onClose(Close close, long version) {
         if (close.number() <= UNNUMBERED) {
             unnumberedCount++;
             unnumberedPostingCount += close.cancelPostings() ? 1 : 0;
             return;
         }
         closesByHaltId.put(lastHaltIdsBySite[close.attribution().site()], close);
-        highestNumber = Math.max(highestNumber, close.number());
-        highestPostingNumber = Math.max(highestPostingNumber, close.cancelPostings() ? close.number() : 0);
+        numbers.onAdded(close.number(), version, close.attribution().wallNanos());
+        if (close.cancelPostings()) {
+            postingNumbers.onAdded(close.number(), version, close.attribution().wallNanos());
+        }
     }
 
-    void onRestrictionRemoved(int site, long addChangeId) {
+    void onRestrictionRemoved(Attribution resume, long addChangeId) {
+        int site = resume.site();
         Close close = closesByHaltId.remove(addChangeId);
         if (close != null) {
             removedNumbersBySite[site] = Math.max(removedNumbersBySite[site], close.number());
+            if (closesByHaltId.isEmpty()) {
+                numbers.onEnded(resume.wallNanos());
+                postingNumbers.onEnded(resume.wallNanos());
+            }
         }
     }
 

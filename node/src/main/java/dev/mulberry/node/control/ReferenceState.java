@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
@@ -37,6 +38,7 @@ import org.agrona.collections.LongHashSet;
  *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
  *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
  *   <li>Closes, and each account's disables, are numbered, so one that was given on both sides of a partition counts once.
+ *       Only which of the ended ones are due depends on the order; see {@link RestrictionNumbers}.
  *   <li>A site's state only advances.
  * </ul>
  *
@@ -55,7 +57,7 @@ final class ReferenceState {
     private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
     private final LongHashSet retiredInstallationIds = new LongHashSet();
     private final CloseNumbers closes = new CloseNumbers();
-    private final Map<Integer, Integer> disableNumbersByAccountId = new LinkedHashMap<>();
+    private final Map<Integer, RestrictionNumbers> disableNumbersByAccountId = new LinkedHashMap<>();
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
@@ -78,7 +80,7 @@ final class ReferenceState {
 
     /** Returns the number of a disable that is ordered now. It repeats the last one if the account is still disabled. */
     int chooseDisableNumber(int accountId) {
-        return disableNumbersByAccountId.getOrDefault(accountId, 0) + (data.isDisabled(accountId) ? 0 : 1);
+        return getDisableNumbers(accountId).getHighestNumber() + (data.isDisabled(accountId) ? 0 : 1);
     }
 
     /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
@@ -156,24 +158,38 @@ final class ReferenceState {
                 if (restriction.kind() == RestrictionKind.VENUE_HALT) {
                     closes.onVenueHalted(change.getAttribution().site(), change.getId());
                 } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
-                    recordDisable(restriction.subjectId(), added.disableNumber());
+                    updateDisableNumbers(
+                            restriction.subjectId(),
+                            numbers -> numbers.onAdded(
+                                    added.disableNumber(),
+                                    log.getHead().count(),
+                                    change.getAttribution().wallNanos()));
                 }
                 advanceRestrictionVersion(change);
             }
             case RemoveRestrictionDecoder.TEMPLATE_ID -> {
                 long addChangeId =
                         message.decode(new RemoveRestrictionDecoder()).addChangeId();
-                closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId);
+                closes.onRestrictionRemoved(change.getAttribution(), addChangeId);
+                data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
                 advanceRestrictionVersion(change);
                 Restriction removed = restrictionsByChangeId.remove(addChangeId);
                 if (removed != null) {
                     setRestricted(removed, restrictionsByChangeId.containsValue(removed));
+                    if (removed.kind() == RestrictionKind.ACCOUNT_DISABLE && !data.isDisabled(removed.subjectId())) {
+                        updateDisableNumbers(
+                                removed.subjectId(),
+                                numbers ->
+                                        numbers.onEnded(change.getAttribution().wallNanos()));
+                    }
                 }
             }
             case CloseVenueDecoder.TEMPLATE_ID -> {
                 CloseVenueDecoder close = message.decode(new CloseVenueDecoder());
-                closes.onClose(new CloseNumbers.Close(
-                        close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()));
+                closes.onClose(
+                        new CloseNumbers.Close(
+                                close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()),
+                        log.getHead().count());
                 data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
                 advanceRestrictionVersion(change);
             }
@@ -199,13 +215,14 @@ final class ReferenceState {
         data = data.withRestrictionChange(attribution.site(), attribution.sequence());
     }
 
-    /** A disable without a positive {@code number} is never taken for a repeat. */
-    private void recordDisable(int accountId, int number) {
-        int lastNumber = disableNumbersByAccountId.getOrDefault(accountId, 0);
-        if (number <= 0 || number > lastNumber) {
-            disableNumbersByAccountId.put(accountId, Math.max(number, lastNumber));
-            data = data.withDisableVersion(accountId, log.getHead().count());
-        }
+    private void updateDisableNumbers(int accountId, Consumer<RestrictionNumbers> update) {
+        RestrictionNumbers numbers = getDisableNumbers(accountId);
+        update.accept(numbers);
+        data = data.withDisableVersion(accountId, numbers.getDueVersion());
+    }
+
+    private RestrictionNumbers getDisableNumbers(int accountId) {
+        return disableNumbersByAccountId.computeIfAbsent(accountId, _ -> new RestrictionNumbers());
     }
 
     private void publishDefinitions(long lastChangeId) {

@@ -5,6 +5,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.Protocol;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,15 +22,26 @@ final class OperatorChangeChecker {
     /** What an event's origin had applied when it logged the event. */
     private record Restrictions(int closeCount, List<Integer> disabledAccountIds) {}
 
+    /** A shard had no live order from its last close through {@code endTimestamp}. */
+    private record ClosedPeriod(long endTimestamp, boolean hasEnded) {}
+
     private final Map<EventKey, Restrictions> restrictionsByEvent = new HashMap<>();
     private final Map<TimestampChecker.ViewKey, Set<Integer>> withdrawnAccountIds = new HashMap<>();
     private final Map<TimestampChecker.ViewKey, Set<Integer>> remotelyDisabledAccountIds = new HashMap<>();
+    private final Map<TimestampChecker.ViewKey, ClosedPeriod> closedPeriods = new HashMap<>();
+    private final Map<Integer, Long> timestampsByCloseCount = new HashMap<>();
 
     void checkCommit(TimestampChecker.ViewKey view, CommittedEvent committed, ShardEngine engine) {
         Event event = committed.event();
         Set<Integer> withdrawn = withdrawnAccountIds.computeIfAbsent(view, _ -> new HashSet<>());
         if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
             withdrawn.add(event.getAccountId());
+        } else if (event.getType() == EventType.VENUE_CLOSED) {
+            timestampsByCloseCount.merge(engine.getCloseCount(), event.getTimestamp(), Math::min);
+            closedPeriods.put(view, new ClosedPeriod(event.getTimestamp(), false));
+        } else if (event.getType() == EventType.TRADING_RESUMED && !engine.isHalted(Protocol.ALL_INSTRUMENTS)) {
+            closedPeriods.computeIfPresent(
+                    view, (_, period) -> period.hasEnded() ? period : new ClosedPeriod(event.getTimestamp(), true));
         } else if (event.getType() == EventType.FILL && committed.getIncarnation() == 0) {
             // A replacement has no orders from before a disable that had ended when it started.
             Set<Integer> disabled = remotelyDisabledAccountIds.getOrDefault(view, Set.of());
@@ -54,7 +66,7 @@ final class OperatorChangeChecker {
         Restrictions expected = restrictionsByEvent.get(new EventKey(shardId, origin, runningHash));
         if (expected != null && engine.getRulesVersion() >= ORDERED_CHANGES_RULES_VERSION) {
             require(
-                    engine.getCloseCount() >= expected.closeCount(),
+                    engine.getCloseCount() >= expected.closeCount() || wasStillClosed(view, expected.closeCount()),
                     "%s applied %s before close %d, which preceded it",
                     view,
                     event,
@@ -63,5 +75,12 @@ final class OperatorChangeChecker {
                     .computeIfAbsent(view, _ -> new HashSet<>())
                     .addAll(expected.disabledAccountIds());
         }
+    }
+
+    /** Returns whether the shard's previous close lasted until another site ran close {@code closeCount}, which so had nothing to end. */
+    private boolean wasStillClosed(TimestampChecker.ViewKey view, int closeCount) {
+        ClosedPeriod period = closedPeriods.get(view);
+        return period != null
+                && period.endTimestamp() > timestampsByCloseCount.getOrDefault(closeCount, Long.MAX_VALUE);
     }
 }

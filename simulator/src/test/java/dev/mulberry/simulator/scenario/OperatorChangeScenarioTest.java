@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site applies each operator's change once, and before any event that followed it. */
@@ -114,6 +115,35 @@ class OperatorChangeScenarioTest extends Scenario {
 
         assertThat(orders).noneMatch(TrackedRequest::isFinal);
         assertThat(getEngine("c").getPostingCount()).as("%s", posting).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "close, cancel-postings, resume, '', true",
+        "close, cancel-postings, resume, '', false",
+        "accounts.disable, trader-1, accounts.enable, trader-1, true",
+        "accounts.disable, trader-1, accounts.enable, trader-1, false"
+    })
+    void secondChangeRunsAtTheHealOnlyIfTheCutOffSiteHadEndedTheFirst(
+            String command, String argument, String reversal, String reversalArgument, boolean isOnBothSides) {
+        SimulatedClient trader = connectTrader("c");
+        runCommand("a", command, argument);
+        Fault cut = dropMessages(Links.around("c"));
+        runCommand("a", reversal, reversalArgument);
+        if (isOnBothSides) {
+            runOnBothSides(command, argument);
+        } else {
+            runCommand("c", reversal, reversalArgument);
+            runCommand("a", command, argument);
+        }
+        runForMillis(2_000);
+        runOnBothSides(reversal, reversalArgument);
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        simulation.awaitOutcome(connectDealer("c").send(id -> Post.offer(id, getInstrument(), 2 * DEFAULT_PRICE, 90)));
+        healFault(cut);
+
+        assertThat(order.isFinal()).isNotEqualTo(isOnBothSides);
+        assertThat(getEngine("c").getPostingCount()).isEqualTo(isOnBothSides || !command.equals("close") ? 1 : 0);
     }
 
     @Test

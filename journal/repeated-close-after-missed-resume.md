@@ -1,0 +1,17 @@
+# A close on both sides of a cut ran again after a missed resume
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** The venue was closed when site c was cut off, and only the other side resumed. The next close and resume were given on both
+sides. At the heal, c cancelled its postings and orders on an open venue. A disable did the same.
+
+**Cause.** Site c took its second close for a repeat of number 1, while the other side gave it number 2, which c then ran as a missed one.
+
+**Fix.** A site skips a close or disable that has ended when it arrives, if the previous one was still in force there over 1 s after it was
+given. Everything that is live there is then younger than it. Counting each side's commands instead fails as soon as an operator repeats a
+command on one side. The simulator's checker demanded equal numbers, and so demanded this bug; it now also accepts a shard whose own events
+show that it was still closed when the other site ran the close.
+
+**Test.** `OperatorChangeScenarioTest.secondChangeRunsAtTheHealOnlyIfTheCutOffSiteHadEndedTheFirst`.
+
+**Cost.** The rule compares two sites' clocks. If the resume arrives apart from the close, the close still runs.
