@@ -46,6 +46,7 @@ public final class InboundMessage extends InboundFields {
     private final int sequence;
     private final Instant arrivalTime;
     private Duration queueDelay = Duration.ZERO;
+    private Duration delaySinceSending = Duration.ZERO;
     private volatile boolean lookupAbandoned;
 
     private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
@@ -141,18 +142,20 @@ public final class InboundMessage extends InboundFields {
         }
     }
 
-    /** Records the end of the message's wait in the gateway, as behind a sequence gap. */
-    public void recordProcessingTime(Instant now) {
+    /** Records the end of the message's wait in the gateway, as behind a sequence gap, and the time since it was sent. */
+    public void recordProcessingTime(Instant now, Duration delaySinceSending) {
+        this.delaySinceSending = delaySinceSending;
         queueDelay = Duration.between(arrivalTime, now);
     }
 
-    /** Refuses a price that the client chose long ago. Each interval is measured on one clock, the client's or the gateway's. */
+    /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */
     public void requireFresh(Duration maxAge) throws RequestRefusal {
         Duration ageAtArrival = originalSendingTime == null || sendingTime == null
                 ? Duration.ZERO
                 : Duration.between(originalSendingTime, sendingTime);
         requireAgeWithin("OrigSendingTime", ageAtArrival, maxAge);
         requireAgeWithin("the queued message", ageAtArrival.plus(queueDelay), maxAge);
+        requireAgeWithin("the delayed message", ageAtArrival.plus(delaySinceSending), maxAge);
     }
 
     private static void requireAgeWithin(String subject, Duration age, Duration maxAge) throws RequestRefusal {

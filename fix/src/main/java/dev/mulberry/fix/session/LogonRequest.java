@@ -112,6 +112,10 @@ public final class LogonRequest {
                 .formatMessage(sessionId.formatHeader(1, now.toEpochMilli()));
     }
 
+    InboundMessage getMessage() {
+        return message;
+    }
+
     int getSequence() {
         return message.getSequence();
     }

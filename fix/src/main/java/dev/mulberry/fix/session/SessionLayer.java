@@ -8,6 +8,7 @@ import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.Violation;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -70,6 +71,7 @@ public final class SessionLayer {
     private final SessionId sessionId;
     private final MessageStore messages;
     private final InboundGap gap;
+    private final ClientClock clientClock = new ClientClock();
 
     /** Holds the resends in progress, and the new messages behind them. */
     private final StepQueue outputSteps;
@@ -117,6 +119,7 @@ public final class SessionLayer {
             gap.clear();
         }
         heartbeatSeconds = logon.getHeartbeatSeconds();
+        clientClock.recordMessage(logon.getMessage(), clock.instant());
         logonSequence = messages.getNextOutboundSequence();
         int gapLength = logon.getSequence() - messages.getNextInboundSequence();
         // Nothing is stored for an account before its first logon, so its refusals are not counted.
@@ -151,6 +154,7 @@ public final class SessionLayer {
             rejectMessage(message, fatalViolation);
             logOut(fatalViolation.text());
         } else if (!logoutSent) {
+            updateClientClock(message);
             sequenceMessage(message);
         }
         if (!awaitsFirstMessage || logoutSent || message.getType().equals(MsgType.LOGOUT)) {
@@ -255,6 +259,16 @@ public final class SessionLayer {
         }
     }
 
+    private void updateClientClock(InboundMessage message) {
+        Instant now = clock.instant();
+        clientClock.recordMessage(message, now);
+        clientClock.beginProbeIfDelayed(message, now).ifPresent(this::sendTestRequest);
+    }
+
+    private void sendTestRequest(Object id) {
+        sendMessage(beginSessionMessage(MsgType.TEST_REQUEST).set(TestReqID.FIELD, id));
+    }
+
     private void sequenceMessage(InboundMessage message) {
         int sequence = message.getSequence();
         int expectedSequence = messages.getNextInboundSequence();
@@ -349,7 +363,8 @@ public final class SessionLayer {
             case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT ->
                 logEvent("the client rejected message " + message.getUnsignedInt(RefSeqNum.FIELD));
             default -> {
-                message.recordProcessingTime(clock.instant());
+                Instant now = clock.instant();
+                message.recordProcessingTime(now, clientClock.measureDelay(message, now));
                 listener.onApplicationMessage(message);
             }
         }
@@ -399,7 +414,7 @@ public final class SessionLayer {
             logOut(Reason.HEARTBEAT_TIMEOUT + ": no message for " + silentSeconds + " s");
         } else if (silentSeconds >= TEST_REQUEST_INTERVAL_COUNT * heartbeatSeconds && !testRequestSent) {
             testRequestSent = true;
-            sendMessage(beginSessionMessage(MsgType.TEST_REQUEST).set(TestReqID.FIELD, "TEST"));
+            sendTestRequest("TEST");
         } else if (++secondsSinceSent >= heartbeatSeconds) {
             sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
         }

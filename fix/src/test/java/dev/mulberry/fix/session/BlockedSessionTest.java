@@ -2,6 +2,7 @@ package dev.mulberry.fix.session;
 
 import static dev.mulberry.fix.session.SessionFixture.POSSIBLE_DUPLICATE;
 import static dev.mulberry.fix.session.SessionFixture.formatOrder;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.fix.store.Store;
@@ -66,6 +67,32 @@ class BlockedSessionTest {
         session.runSeconds(1, /* inputWaiting= */ true);
 
         session.expectDisconnectAfter("35=5|58=PROTOCOL_VIOLATION: MsgSeqNum 2 was not resent within 60 s");
+    }
+
+    /** Every message of the fixture has the same SendingTime. */
+    @Test
+    void theWaitInTheSocketCountsTowardTheAgeOfAnOrder() {
+        session.advanceClock(Duration.ofSeconds(40));
+
+        session.receiveMessage("D", 2, formatOrder("late"));
+
+        assertThatThrownBy(() -> session.getLastDeliveredMessage().requireFresh(Duration.ofSeconds(30)))
+                .hasMessageContaining("40 s old");
+    }
+
+    @Test
+    void aStepOfAClockAgesOrdersOnlyUntilATestRequestIsAnswered() {
+        session.advanceClock(Duration.ofSeconds(40));
+        session.receiveMessage("0", 2, "");
+        String testRequestId = "112=" + SessionFixture.NOW.plusSeconds(40).toEpochMilli();
+        session.expectMessages("35=1|" + testRequestId);
+
+        session.receiveMessage("0", 3, testRequestId + "|");
+        session.receiveMessage("D", 4, formatOrder("fresh"));
+
+        assertThatCode(() -> session.getLastDeliveredMessage().requireFresh(Duration.ofSeconds(30)))
+                .doesNotThrowAnyException();
+        session.expectState(5, "fresh");
     }
 
     @Test
