@@ -12,7 +12,6 @@ import dev.mulberry.testbed.cluster.Fault;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,16 +22,13 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,23 +36,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test starts with a dealer's offer of 3,000 at 99.5 at site a, and a trader at site b. */
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class FixGatewayTest {
-    private static FixVenue venue;
+class FixGatewayTest extends SharedVenueFixture {
 
     private String bond;
     private String dealerAccount;
     private FixClient dealer;
     private FixClient trader;
-
-    @BeforeAll
-    static void startVenue(@TempDir Path directory) throws Exception {
-        venue = FixVenue.startSmallVenue(directory);
-    }
-
-    @AfterAll
-    static void stopVenue() {
-        venue.close();
-    }
 
     @BeforeEach
     void postOffer() throws Exception {

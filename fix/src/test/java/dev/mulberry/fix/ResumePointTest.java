@@ -7,32 +7,17 @@ import dev.mulberry.fix.order.ReportCursor;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stored position of a session is never behind what its client has been told, whenever its last token was saved. */
 @Timeout(180)
-class ResumePointTest {
+class ResumePointTest extends SharedVenueFixture {
     private static final long ALL_SHARDS = 0b11;
     private static final String BOOK_REQUEST = "262=book|263=0|264=1|267=1|269=1|146=1|";
-    private static FixVenue venue;
-
-    @BeforeAll
-    static void startVenue(@TempDir Path directory) throws Exception {
-        venue = FixVenue.startSmallVenue(directory);
-    }
-
-    @AfterAll
-    static void stopVenue() {
-        venue.close();
-    }
 
     /** A stream that starts later skips fills, and a replay from the beginning fails once history has been archived. */
     @Test

@@ -8,40 +8,25 @@ import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.testbed.cluster.Fault;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trades that must not happen, at a real venue. The instrument has a tick size of 0.25, a lot size of 10 and a minimum of 100. */
 @Timeout(180)
-class UnintendedTradesTest {
-    private static FixVenue venue;
+class UnintendedTradesTest extends SharedVenueFixture {
 
     private String bond;
     private FixClient dealer;
     private FixClient trader;
-
-    @BeforeAll
-    static void startVenue(@TempDir Path directory) throws Exception {
-        venue = FixVenue.startSmallVenue(directory);
-    }
-
-    @AfterAll
-    static void stopVenue() {
-        venue.close();
-    }
 
     @BeforeEach
     void logOnClients() throws Exception {

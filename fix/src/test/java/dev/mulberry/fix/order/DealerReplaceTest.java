@@ -7,34 +7,27 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each test starts with a posting of 100, and a reduction to 50 that is unanswered. */
-class DealerReplaceTest {
+class DealerReplaceTest extends OrderEntryTestBase {
     private Post post;
     private Amend amend;
-    private OrderEntryFixture session;
+
+    DealerReplaceTest() {
+        super(AccountRole.DEALER);
+    }
 
     @BeforeEach
-    void logOn(@TempDir Path directory) throws IOException {
-        session = new OrderEntryFixture(directory, AccountRole.DEALER);
+    void sendReplace() {
         session.receiveRequest("D", "11=bid|55=BOND|54=1|40=2|44=99|38=100");
         post = session.takeRequest(Post.class);
         session.deliverReport(post, ReportType.POSTED);
         session.expectMessages("150=0");
         session.receiveRequest("G", "11=replace|41=bid|55=BOND|54=1|40=2|44=99|38=50");
         amend = session.takeRequest(Amend.class);
-    }
-
-    @AfterEach
-    void closeStore() {
-        session.close();
     }
 
     @Test

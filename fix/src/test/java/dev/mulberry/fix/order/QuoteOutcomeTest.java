@@ -11,28 +11,16 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a quote's answer says must be what is live at the venue, in every order of the venue's answers. */
-class QuoteOutcomeTest {
+class QuoteOutcomeTest extends OrderEntryTestBase {
     private static final String ISIN = "48=US91282CJK80|22=4";
 
-    private OrderEntryFixture session;
-
-    @BeforeEach
-    void logOn(@TempDir Path directory) throws IOException {
-        session = new OrderEntryFixture(directory, AccountRole.DEALER);
-    }
-
-    @AfterEach
-    void closeStore() {
-        session.close();
+    QuoteOutcomeTest() {
+        super(AccountRole.DEALER);
     }
 
     @Test

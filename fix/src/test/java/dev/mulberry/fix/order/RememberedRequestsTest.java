@@ -9,32 +9,20 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the gateway must still know of a request after its answer, or after its connection. */
-class RememberedRequestsTest {
+class RememberedRequestsTest extends OrderEntryTestBase {
     private static final String BID = "11=bid|55=BOND|54=1|40=2|44=99|38=100";
 
-    private OrderEntryFixture session;
-
-    @BeforeEach
-    void logOn(@TempDir Path directory) throws IOException {
-        session = new OrderEntryFixture(directory, AccountRole.DEALER);
-    }
-
-    @AfterEach
-    void closeStore() {
-        session.close();
+    RememberedRequestsTest() {
+        super(AccountRole.DEALER);
     }
 
     @Test

@@ -8,33 +8,27 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each test starts with a resting order of 100 at 99, and a replace to 101 whose cancel is unanswered. */
-class TraderReplaceTest {
+class TraderReplaceTest extends OrderEntryTestBase {
     private Order order;
     private Cancel cancel;
-    private OrderEntryFixture session;
+
+    TraderReplaceTest() {
+        super(AccountRole.TRADER);
+    }
 
     @BeforeEach
-    void logOn(@TempDir Path directory) throws IOException {
-        session = new OrderEntryFixture(directory, AccountRole.TRADER);
+    void sendReplace() {
         session.receiveRequest("D", "11=order|55=BOND|54=1|40=2|44=99|38=100");
         order = session.takeRequest(Order.class);
         session.deliverReport(order, ReportType.RESTING);
         session.expectMessages("150=0");
         session.receiveRequest("G", "11=replace|41=order|55=BOND|54=1|40=2|44=101|38=100");
         cancel = session.takeRequest(Cancel.class);
-    }
-
-    @AfterEach
-    void closeStore() {
-        session.close();
     }
 
     /** A mass cancel or cancel-on-disconnect may have run meanwhile, and found nothing to end. */

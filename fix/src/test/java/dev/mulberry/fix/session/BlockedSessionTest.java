@@ -5,35 +5,15 @@ import static dev.mulberry.fix.session.SessionFixture.formatOrder;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mulberry.fix.store.Store;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages that wait behind a gap or a resend. */
-class BlockedSessionTest {
-    private Store store;
-    private SessionFixture session;
-
-    @BeforeEach
-    void logOn(@TempDir Path directory) throws Exception {
-        store = new Store(directory);
-        session = new SessionFixture(store, "account");
-        session.logOn(1, "");
-        session.expectMessages("35=A");
-    }
-
-    @AfterEach
-    void closeStore() {
-        store.close();
-    }
+class BlockedSessionTest extends SessionTestBase {
 
     @ParameterizedTest
     @CsvSource({"453=1.0|448=desk|447=D|452=3|,453", "453=|,453", "354=x|355=text|,354"})

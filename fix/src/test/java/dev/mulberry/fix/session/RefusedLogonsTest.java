@@ -3,31 +3,16 @@ package dev.mulberry.fix.session;
 import static dev.mulberry.fix.session.SessionFixture.POSSIBLE_DUPLICATE;
 
 import dev.mulberry.fix.message.RequestRefusal;
-import dev.mulberry.fix.store.Store;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** An engine that counts each refusal as a message misses no report. Each test starts with reports 2 and 3 sent. */
-class RefusedLogonsTest {
-    private Store store;
-    private SessionFixture session;
-
+class RefusedLogonsTest extends SessionTestBase {
     @BeforeEach
-    void sendReports(@TempDir Path directory) throws Exception {
-        store = new Store(directory);
-        session = new SessionFixture(store, "account");
-        session.logOn(1, "");
+    void sendReports() {
         session.sendReport("first");
         session.sendReport("second");
-        session.expectMessages("35=A|34=1", "34=2", "34=3");
-    }
-
-    @AfterEach
-    void closeStore() {
-        store.close();
+        session.expectMessages("34=2", "34=3");
     }
 
     @Test
