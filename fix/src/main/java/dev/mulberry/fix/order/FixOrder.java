@@ -232,6 +232,7 @@ record FixOrder(
                 .addNumber("filledQuantity", filledQuantity)
                 .addValue("filledValue", filledValue)
                 .addNumber("inDoubtQuantity", inDoubtQuantity)
+                .addNumber("acceptedTimestamp", acceptedTimestamp)
                 .addValue("booking", booking)
                 .addValue("quote", quote);
         if (termsEventId != null) {

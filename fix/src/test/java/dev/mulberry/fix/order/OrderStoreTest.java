@@ -305,7 +305,7 @@ class OrderStoreTest {
 
     private FixOrder createOrderInDoubt() {
         return FixOrder.createPending(lastId, "id-" + lastId, TERMS, null)
-                .withTermsEvent(new EventId(0, 0, lastId), /* timestamp= */ 1)
+                .withTermsEvent(new EventId(0, 0, lastId), /* timestamp= */ 0)
                 .withFill(1, 1)
                 .withInDoubtQuantity(3);
     }

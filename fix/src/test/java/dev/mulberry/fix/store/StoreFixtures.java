@@ -7,6 +7,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,10 +38,17 @@ public final class StoreFixtures {
         return directory;
     }
 
-    /** Reads the database without replaying the redo log or committing an upgrade. */
+    /** Reads the database without replaying the redo log, whatever its format version. */
     public static List<Long> listAppliedOrderIds(Path directory) throws IOException {
-        try (Database database = Database.openForWriting(directory.resolve("sessions.db"))) {
-            return database.queryRows(row -> row.getLong(1), "SELECT id FROM orders");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("sessions.db"));
+                ResultSet rows = connection.createStatement().executeQuery("SELECT id FROM orders")) {
+            List<Long> ids = new ArrayList<>();
+            while (rows.next()) {
+                ids.add(rows.getLong(1));
+            }
+            return ids;
+        } catch (SQLException e) {
+            throw new IOException(e);
         }
     }
 
