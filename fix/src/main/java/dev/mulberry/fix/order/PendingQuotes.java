@@ -131,10 +131,13 @@ final class PendingQuotes {
         if (order == null) {
             return true;
         }
+        boolean wasLive = order.termsEventId() != null || order.filledQuantity() > 0;
+        if (request.kind() == FixRequest.Kind.AMEND && !wasLive && !order.canFill()) {
+            rejectEntry(pending, new RequestRefusal(Reason.UNKNOWN_TARGET, "the repriced quote was never live"));
+        }
         if (!request.createsOrder()) {
             return orders.findOpenRequest(request.id()).isEmpty() || order.state() == FixOrder.State.PENDING_CANCEL;
         }
-        boolean wasLive = order.termsEventId() != null || order.filledQuantity() > 0;
         if (!wasLive && !order.canFill()) {
             rejectEntry(pending, new RequestRefusal(Reason.UNAVAILABLE, "the quote was cancelled before it was live"));
         }

@@ -63,6 +63,17 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
     }
 
     @Test
+    void aRepriceOfAQuoteThatWasNeverLiveIsRejected() {
+        session.receiveQuote("S", "117=first|55=BOND|132=99|134=100");
+        session.receiveQuote("S", "117=second|55=BOND|132=98");
+
+        session.rejectRequest(session.takeRequest(Post.class), Reason.HALTED);
+        session.rejectRequest(session.takeRequest(Amend.class), Reason.TARGET_CLOSED);
+
+        session.expectMessages("117=first|297=5|58=HALTED", "117=second|297=5");
+    }
+
+    @Test
     void aRepriceWithAnUnknownOutcomeIsNotCalledAccepted() {
         Post bid = sendAcceptedQuote("55=BOND");
         session.receiveQuote("S", "117=second|55=BOND|132=98");
