@@ -17,6 +17,7 @@ until it has the target's first report or the cancel proves that it never ran. A
 
 The search stopped at the first start that it found, and so missed an earlier run at another site. It now continues to 20 s before the time in a clock id, and through
 the whole history for an order with another id. `TargetResolverTest` shows it.
+A dealer's search continues only to 1 s before that time. With 20 s, the tester's 30 resolutions took 111 s.
 
-A posting with a counter id stays open, with a test that is expected to fail. Nothing bounds when its first copy ran, and searching all of a dealer's fills is
+A posting with a counter id, or from a clock that is over 1 s fast, stays open, with a test that is expected to fail. Nothing bounds when its first copy ran, and searching all of a dealer's fills is
 the outage above. It needs an application that sends one id to two sites, which the documents forbid.

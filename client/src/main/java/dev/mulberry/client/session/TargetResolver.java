@@ -25,6 +25,9 @@ public final class TargetResolver {
     /** The documented limit for the clocks of an account. */
     private static final Duration MAX_CLOCK_ID_LEAD = Duration.ofSeconds(20);
 
+    /** A dealer can have millions of fills in 20 s. */
+    private static final Duration MAX_DEALER_CLOCK_ID_LEAD = Duration.ofSeconds(1);
+
     private static final Set<ReportType> DEALER_REPORT_TYPES =
             Set.of(ReportType.POSTED, ReportType.AMEND_PENDING, ReportType.AMENDED);
 
@@ -74,11 +77,12 @@ public final class TargetResolver {
      * id gets {@code minTimestamp}, because a dealer's whole history can take minutes to search.
      */
     private long findEarliestStart(List<Report> reports, long minTimestamp) {
+        boolean isDealer = reports.stream().anyMatch(report -> DEALER_REPORT_TYPES.contains(report.type()));
         long idNanos = TimeUnit.MICROSECONDS.toNanos(cancel.targetRequestId());
         if (Math.abs(cancelled.timestamp() - idNanos) < MAX_CLOCK_ID_AGE.toNanos()) {
-            return idNanos - MAX_CLOCK_ID_LEAD.toNanos();
+            return idNanos - (isDealer ? MAX_DEALER_CLOCK_ID_LEAD : MAX_CLOCK_ID_LEAD).toNanos();
         }
-        return reports.stream().anyMatch(report -> DEALER_REPORT_TYPES.contains(report.type())) ? minTimestamp : 0;
+        return isDealer ? minTimestamp : 0;
     }
 
     /** A rejection does not count, because an earlier copy may have run at another site. */
