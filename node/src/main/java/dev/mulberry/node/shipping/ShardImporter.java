@@ -22,6 +22,7 @@ final class ShardImporter {
 
     private final Shard shard;
     private final SiteLinkPair links;
+    private final long[] sampledIndexes = new long[NodeId.MAX_SITE_COUNT];
     private final ShippingTicks ticks;
     private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
     private final CatchUpController catchUp = new CatchUpController();
@@ -140,7 +141,7 @@ final class ShardImporter {
                         && engine.isReachable(links.second().getSite()),
                 shard.getLoopContext().getNodeBusyShare(),
                 nowNanos);
-        if (hasBacklog
+        if (sampleBacklogProgress()
                 && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)
                 && Arrays.stream(importersByOrigin).noneMatch(OriginImporter::isDelayedByTimestamp)) {
             shard.getNodeContext().recordCatchUp(nowNanos);
@@ -154,6 +155,19 @@ final class ShardImporter {
                 raiseTimestampAlarm(origin, nowNanos);
             }
         }
+    }
+
+    /** Returns whether a backlog has advanced since the last call. A blocked one causes no load. */
+    private boolean sampleBacklogProgress() {
+        boolean hasProgressed = false;
+        for (SiteLink link : links.toList()) {
+            int origin = link.getSite();
+            long index = shard.getEngine().getLastIndex(origin);
+            hasProgressed |=
+                    index > sampledIndexes[origin] && getSubscription(origin).hasBacklog();
+            sampledIndexes[origin] = index;
+        }
+        return hasProgressed;
     }
 
     /** Progress in one log may unblock another. */
