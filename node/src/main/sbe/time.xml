@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.time.codec" id="7"
-                   version="1" byteOrder="littleEndian" description="Clock probes between control loops">
+                   version="2" byteOrder="littleEndian" description="Clock probes between control loops">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -13,6 +13,8 @@
   <sbe:message name="Probe" id="1">
     <field name="processNonce" id="1" type="int64" description="Identifies the process whose clock gave sentNanos"/>
     <field name="sentNanos" id="2" type="int64" description="The sender's monotonic time"/>
+    <field name="earliestReferenceNanos" id="3" type="int64" sinceVersion="2"
+           description="A lower bound on reference time, or 0 if the sender has none"/>
   </sbe:message>
 
   <sbe:message name="ProbeReply" id="2">

@@ -36,6 +36,7 @@ public final class ClockMonitor {
     private final ClockGuard guard;
     private final Map<Integer, TimeEstimate> wallClocksByNode = new HashMap<>();
     private final Map<Integer, TimeEstimate> referencesByNode = new HashMap<>();
+    private final ProbeBounds probeBounds = new ProbeBounds(SAMPLE_LIFETIME_NANOS);
     private List<List<Integer>> nodeIdsBySite = List.of();
     private @Nullable TimeEstimate reference;
 
@@ -69,10 +70,33 @@ public final class ClockMonitor {
             TimeEstimate peerReference =
                     TimeEstimate.ofRoundTrip(sentNanos, nowNanos, reading.referenceNanos(), reading.uncertaintyNanos());
             referencesByNode.put(nodeId, peerReference);
-            if (nodeId != localNodeId && isBehind(peerReference) && guard.mayStamp()) {
-                // This node may have been suspended with its clocks frozen, so it must not wait for the next round.
-                updateReference(nodeIdsBySite);
+            if (nodeId != localNodeId) {
+                checkForSuspension(nodeId, peerReference);
             }
+        }
+    }
+
+    /** Returns the lower bound on reference time for this node's probes, or {@link ClockReading#NO_REFERENCE}. */
+    public long readEarliestReferenceNanos() {
+        return reference == null
+                ? ClockReading.NO_REFERENCE
+                : reference.advanceTo(timeSource.getRawMonotonicNanos()).getEarliestNanos();
+    }
+
+    /** Records the result of {@link #readEarliestReferenceNanos} that a probe of {@code nodeId} carried. */
+    public void recordProbe(int nodeId, long earliestReferenceNanos) {
+        long nowNanos = timeSource.getRawMonotonicNanos();
+        TimeEstimate bound = TimeEstimate.ofRoundTrip(nowNanos, nowNanos, earliestReferenceNanos, 0);
+        probeBounds.putBound(nodeId, bound);
+        checkForSuspension(nodeId, bound);
+    }
+
+    /** A node that is behind may have been suspended with its clocks frozen, so it must not wait for the next round. */
+    private void checkForSuspension(int nodeId, TimeEstimate peerReference) {
+        if (!isBehind(peerReference)) {
+            probeBounds.removeBound(nodeId);
+        } else if (guard.mayStamp()) {
+            updateReference(nodeIdsBySite);
         }
     }
 
@@ -174,6 +198,11 @@ public final class ClockMonitor {
     private void publishReference(TimeEstimate estimate, long siteDistanceNanos, ReferenceSource source) {
         boolean includesOtherSites = source == ReferenceSource.ALL_SITES || source == ReferenceSource.TWO_SITES;
         long distanceNanos = Math.max(siteDistanceNanos, includesOtherSites ? 0 : measureLagBehindSites());
+        long nowNanos = timeSource.getRawMonotonicNanos();
+        distanceNanos = Math.max(
+                distanceNanos,
+                probeBounds.findMajorityBound(nodeIdsBySite, localNodeId, nowNanos)
+                        - estimate.advanceTo(nowNanos).getLatestNanos());
         guard.publishReference(
                 new TimeEstimate(
                         estimate.monotonicNanos(), estimate.timeNanos(), estimate.uncertaintyNanos() + distanceNanos),

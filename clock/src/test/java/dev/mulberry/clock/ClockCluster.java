@@ -120,7 +120,9 @@ final class ClockCluster {
             long delayNanos = isRemote ? 35 * MILLISECOND_NANOS : MILLISECOND_NANOS / 10;
             long sentNanos = getMonotonicNanos();
             ClockMonitor sender = monitor;
+            long earliestReferenceNanos = monitor.readEarliestReferenceNanos();
             scheduleTask(delayNanos, () -> {
+                peer.monitor.recordProbe(nodeId, earliestReferenceNanos);
                 ClockReading reading = peer.monitor.readClocks();
                 scheduleTask(
                         delayNanos + (isRemote ? replyLagNanos : 0),

@@ -166,8 +166,25 @@ class ClockMonitorTest {
         assertFailingThroughout(ofSeconds(5), "a1");
     }
 
+    /** The other sites' probes arrive 35 ms after they are sent, and the replies to the site's own after 70 ms. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void siteThatResumesWithFrozenClocksStopsOnTheFirstProbesOfTheOtherSites(boolean hasNtpServers) {
+        cluster = new ClockCluster(EXACT, EXACT, EXACT);
+        if (hasNtpServers) {
+            cluster.restartWithNtpServers(0);
+        }
+        cluster.advanceTime(Duration.ofMillis(2_100));
+        List.of("b1", "b2", "b3").forEach(name -> cluster.getNode(name).isNtpReachable = false);
+
+        cluster.suspendSite('b', Duration.ofMillis(60_399));
+        cluster.advanceTime(Duration.ofMillis(50));
+
+        assertThat(cluster.getFailingNodes()).containsExactly("b1", "b2", "b3");
+    }
+
     @Test
-    @ExpectedToFail("No clock of the site shows the suspension, and the other sites' replies take a round trip")
+    @ExpectedToFail("No clock of the site shows the suspension, and no message has arrived yet")
     void siteThatResumesWithFrozenClocksStampsNothing() {
         startCluster(EXACT, EXACT, EXACT);
         cluster.advanceTime(Duration.ofMillis(1_100));

@@ -79,8 +79,13 @@ public final class TimeService implements LoopService {
         headerDecoder.wrap(buffer, offset);
         int bodyLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
         int templateId = headerDecoder.templateId();
-        if (templateId == ProbeDecoder.TEMPLATE_ID && bodyLength >= ProbeDecoder.BLOCK_LENGTH) {
+        if (templateId == ProbeDecoder.TEMPLATE_ID
+                && bodyLength >= ProbeDecoder.earliestReferenceNanosEncodingOffset()) {
             answerProbe(source, probeDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
+            // The probes of release 0.5.0 end before the bound.
+            if (bodyLength >= ProbeDecoder.BLOCK_LENGTH) {
+                monitor.recordProbe(Address.getNodeId(source), probeDecoder.earliestReferenceNanos());
+            }
         } else if (templateId == ProbeReplyDecoder.TEMPLATE_ID && bodyLength >= ProbeReplyDecoder.BLOCK_LENGTH) {
             recordReply(source, replyDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
         }
@@ -105,7 +110,8 @@ public final class TimeService implements LoopService {
         probeEncoder
                 .wrapAndApplyHeader(output, 0, headerEncoder)
                 .processNonce(processNonce)
-                .sentNanos(loop.getTimeSource().getRawMonotonicNanos());
+                .sentNanos(loop.getTimeSource().getRawMonotonicNanos())
+                .earliestReferenceNanos(monitor.readEarliestReferenceNanos());
         for (int nodeId : topology.getNodeIds()) {
             if (nodeId != node.getNodeId()) {
                 sendOutput(Address.ofControl(nodeId), probeEncoder.limit());

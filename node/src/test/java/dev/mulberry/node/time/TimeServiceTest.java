@@ -14,6 +14,8 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.runtime.Transport;
+import dev.mulberry.node.time.codec.MessageHeaderEncoder;
+import dev.mulberry.node.time.codec.ProbeDecoder;
 import dev.mulberry.protocol.Secrets;
 import dev.mulberry.storage.ManualExecutor;
 import java.util.ArrayList;
@@ -96,6 +98,37 @@ class TimeServiceTest {
     }
 
     @Test
+    void nodeThatResumesWithFrozenClocksStopsOnTheQueuedProbesOfMostOfItsSite() {
+        advanceMillis(1_000);
+        TestNode node = nodesById.get(1);
+        for (int step = 0; step < 2_000; step++) {
+            node.suspendedMillis++;
+            nowMillis++;
+            nodesById.values().forEach(peer -> peer.service.poll());
+        }
+
+        deliverMessage(findLastMessage(2, 1));
+        assertThat(node.guard.mayStamp()).isTrue();
+        deliverMessage(findLastMessage(3, 1));
+        assertThat(node.guard.mayStamp()).isFalse();
+    }
+
+    @Test
+    void probeWithoutABoundIsAnswered() {
+        advanceMillis(1);
+        Message probe = findLastMessage(2, 1);
+        int blockLength = ProbeDecoder.earliestReferenceNanosEncodingOffset();
+        UnsafeBuffer bytes = new UnsafeBuffer(
+                Arrays.copyOf(probe.bytes().byteArray(), MessageHeaderEncoder.ENCODED_LENGTH + blockLength));
+        new MessageHeaderEncoder().wrap(bytes, 0).blockLength(blockLength).version(1);
+        sentMessages.clear();
+
+        deliverMessage(new Message(0, probe.source(), probe.destination(), bytes));
+
+        assertThat(sentMessages).extracting(Message::destination).containsExactly(probe.source());
+    }
+
+    @Test
     void corruptedMessagesNeverThrowAndHaveNoLastingEffect() {
         advanceMillis(200);
         List<Message> samples = List.copyOf(sentMessages);
@@ -122,6 +155,14 @@ class TimeServiceTest {
         }
     }
 
+    private Message findLastMessage(int senderId, int receiverId) {
+        return sentMessages.stream()
+                .filter(message -> message.source() == Address.ofControl(senderId)
+                        && message.destination() == Address.ofControl(receiverId))
+                .toList()
+                .getLast();
+    }
+
     private void deliverMessage(Message message) {
         nodesById
                 .get(Address.getNodeId(message.destination()))
@@ -140,6 +181,7 @@ class TimeServiceTest {
         private final TimeService service;
         private final LongAdder failureCounter;
         private boolean isSending = true;
+        private long suspendedMillis;
 
         TestNode(int nodeId, long offsetMillis) {
             this.offsetMillis = offsetMillis;
@@ -158,12 +200,12 @@ class TimeServiceTest {
 
         @Override
         public long getWallNanos() {
-            return TimeUnit.MILLISECONDS.toNanos(1_800_000_000_000L + nowMillis + offsetMillis);
+            return TimeUnit.MILLISECONDS.toNanos(1_800_000_000_000L + nowMillis - suspendedMillis + offsetMillis);
         }
 
         @Override
         public long getMonotonicNanos() {
-            return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+            return TimeUnit.MILLISECONDS.toNanos(nowMillis - suspendedMillis);
         }
 
         @Override
