@@ -6,9 +6,9 @@ paused for about 1 s. It ended as `OUTCOME_UNKNOWN` in 6 of 6 attempts. The libr
 **Cause.** The [refusal of reused ids](mass-cancel-with-reused-id.md) assumed that a first copy runs first. It carries no mark of a resend, and its
 shard had already imported the relayed copy.
 
-**Fix.** A known id is no error if only other sites have logged it, and the first of them accepted it within 30 s. A retry in the library would be
-exact, but would not help released clients.
+**Fix.** A known id is no error if only other sites have logged it, and the first of them accepted it within 30 s. That rule serves released clients. From schema version 4
+the copy is refused, and the library, which knows that it has relayed it, sends it again as a resend.
 
-**Test.** `MassCancelAcceptanceTest.firstCopyIsAcceptedAfterItsRelayedCopyWasImported`.
+**Test.** `MassCancelAcceptanceTest.firstCopyOfAnEarlierSchemaIsAcceptedAfterItsRelayedCopyWasImported`.
 
-**Cost.** An id that is reused at another site within 30 s is accepted and ends nothing, as in 0.5.0.
+**Cost.** An id that a released client reuses at another site within 30 s is accepted and ends nothing, as in 0.5.0.

@@ -12,6 +12,9 @@ ran had changed nothing. A copy may be a resend if:
 - its connection resumed a report stream within the last 30 s, which is all that a released client shows of a resend;
 - an earlier copy on its connection has no final answer, or the gateway itself has sent it to a second leader.
 
-**Still open.** A reused id is accepted in those cases too, because its bytes are those of a resend. That includes a Java session that has used the id before.
+From schema version 4 a client marks every resend, so the second condition applies only to earlier versions.
+
+**Still open.** A reused id is accepted in the remaining cases, because its bytes are those of a resend. That includes a Java session that may have used the id before: an
+application that resends after its own timeout or restart makes the same calls as one that reuses an id, and is promised the first answer again.
 
 **Test.** `MassCancelAcceptanceTest`. **Cost.** A deliberate repeat without an age, on a connection that resumed nothing, is now refused.

@@ -8,4 +8,6 @@ and the next copy's `CANCEL_PENDING` was dropped as already delivered, so nothin
 
 **Fix.** `CancelEnded` applies to every cancel that is not final.
 
+Seed 923,622 had a second cause. The other site's `CANCELLED` had the very timestamp of `CANCEL_PENDING`, and was dropped as already delivered. A final report never is now.
+
 **Test.** `ResentCancelTest`. **Cost.** Nothing.

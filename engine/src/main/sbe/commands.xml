@@ -91,7 +91,7 @@
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
     <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
-    <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it"/>
+    <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it. -2 if it is certainly no resend"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->
@@ -197,5 +197,13 @@
   <!-- Another site has committed this site's log through index. It causes no event, so release 0.3.0 may skip it. -->
   <sbe:message name="ConfirmationCommand" id="19">
     <field name="index" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Logs a copy of a mass cancel that another site has logged and this one has not imported. -->
+  <sbe:message name="EarlyMassCancelCommand" id="32" sinceVersion="5">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="acceptanceTimestamp" id="4" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

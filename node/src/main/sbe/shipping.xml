@@ -76,4 +76,14 @@
       <field name="targetRequestId" id="6" type="int64"/>
     </group>
   </sbe:message>
+
+  <sbe:message name="EarlyMassCancels" id="4" sinceVersion="3" description="Logged mass cancels that the receiver's backlog still holds">
+    <field name="senderIncarnation" id="1" type="uint16"/>
+    <group name="massCancels" id="2">
+      <field name="accountId" id="3" type="int32"/>
+      <field name="instrumentId" id="4" type="int32"/>
+      <field name="requestId" id="5" type="int64"/>
+      <field name="acceptanceTimestamp" id="6" type="int64"/>
+    </group>
+  </sbe:message>
 </sbe:messageSchema>

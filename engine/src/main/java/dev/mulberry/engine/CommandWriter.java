@@ -9,6 +9,7 @@ import dev.mulberry.engine.command.ControlVersionCommandEncoder;
 import dev.mulberry.engine.command.DisableAccountCommandEncoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandEncoder;
 import dev.mulberry.engine.command.EarlyCancelCommandEncoder;
+import dev.mulberry.engine.command.EarlyMassCancelCommandEncoder;
 import dev.mulberry.engine.command.FenceVoteCommandEncoder;
 import dev.mulberry.engine.command.HaltCommandEncoder;
 import dev.mulberry.engine.command.ImportCommandEncoder;
@@ -23,6 +24,7 @@ import dev.mulberry.engine.command.PostCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -35,6 +37,9 @@ import org.agrona.MutableDirectBuffer;
  * length. {@code commands.xml} describes the commands.
  */
 public final class CommandWriter {
+    /** In place of the age of a mass cancel, says that its client marks every resend, and has not marked this copy. */
+    public static final long AGE_OF_FIRST_COPY = MassCancels.AGE_OF_FIRST_COPY;
+
     private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final PostCommandEncoder postEncoder = new PostCommandEncoder();
@@ -275,6 +280,16 @@ public final class CommandWriter {
                 .requestId(requestId)
                 .instrumentId(instrumentId)
                 .targetRequestId(targetRequestId)
+                .limit();
+    }
+
+    public int writeEarlyMassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {
+        return new EarlyMassCancelCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .requestId(requestId)
+                .instrumentId(instrumentId)
+                .acceptanceTimestamp(acceptanceTimestamp)
                 .limit();
     }
 

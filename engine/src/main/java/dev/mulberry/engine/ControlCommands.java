@@ -8,6 +8,7 @@ import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
 import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
+import dev.mulberry.engine.command.EarlyMassCancelCommandDecoder;
 import dev.mulberry.engine.command.FenceVoteCommandDecoder;
 import dev.mulberry.engine.command.HaltCommandDecoder;
 import dev.mulberry.engine.command.InstrumentCommandDecoder;
@@ -54,6 +55,15 @@ final class ControlCommands {
     /** Applies the command whose header is at {@code offset}. These are rare, so most allocate their decoder. */
     void apply(int templateId, DirectBuffer buffer, int offset) {
         switch (templateId) {
+            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> {
+                EarlyMassCancelCommandDecoder command =
+                        new EarlyMassCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
+                lifecycle.applyEarlyMassCancel(
+                        command.accountId(),
+                        command.requestId(),
+                        command.instrumentId(),
+                        command.acceptanceTimestamp());
+            }
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
                 earlyCancel.wrapAndApplyHeader(buffer, offset, header);
                 lifecycle.applyEarlyCancel(

@@ -9,6 +9,7 @@ import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
 import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
+import dev.mulberry.engine.command.EarlyMassCancelCommandDecoder;
 import dev.mulberry.engine.command.EntryHeaderDecoder;
 import dev.mulberry.engine.command.FenceVoteCommandDecoder;
 import dev.mulberry.engine.command.HaltCommandDecoder;
@@ -316,6 +317,7 @@ final class EntryProcessor {
             case ControlVersionCommandDecoder.TEMPLATE_ID -> ControlVersionCommandDecoder.BLOCK_LENGTH;
             case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
+            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> EarlyMassCancelCommandDecoder.BLOCK_LENGTH;
             case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
             case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.BLOCK_LENGTH;
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;

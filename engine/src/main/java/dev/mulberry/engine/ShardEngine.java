@@ -211,6 +211,12 @@ public final class ShardEngine {
         processor.getLifecycle().visitLiveInstruments(accountId, consumer);
     }
 
+    /** Returns whether a cancel would stop something here, or is the first for an order that waits at another site. */
+    public boolean isLiveTarget(int accountId, long requestId, int instrumentId) {
+        return isFillable(accountId, requestId, instrumentId)
+                || processor.getLifecycle().isUncancelledRemoteOrder(accountId, requestId, instrumentId);
+    }
+
     /** Returns whether a cancel would stop something: a posting that this site fills, or a waiting order. */
     public boolean isFillable(int accountId, long requestId, int instrumentId) {
         return processor.getLifecycle().isFillable(accountId, requestId, instrumentId);
@@ -224,6 +230,16 @@ public final class ShardEngine {
      */
     public int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {
         return queries.scanPendingCancels(site, cursor, maxRowCount, cancels);
+    }
+
+    /** Like {@link #scanPendingCancels}, for the recent mass cancels of each scope. */
+    public int scanPendingMassCancels(int site, int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
+        return queries.scanPendingMassCancels(site, cursor, maxRowCount, massCancels);
+    }
+
+    /** Returns whether an early mass cancel command may have an effect. */
+    public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
+        return processor.getLifecycle().needsEarlyMassCancel(accountId, requestId, instrumentId);
     }
 
     /** Returns the reachability of the last site-contact command, initially true. */

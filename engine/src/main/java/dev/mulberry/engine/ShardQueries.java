@@ -5,10 +5,12 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.PostingState;
@@ -104,6 +106,19 @@ final class ShardQueries {
             }
         }
         return lastRow == pending.getLastRow() ? 0 : lastRow;
+    }
+
+    int scanPendingMassCancels(int site, int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
+        CancelScopes scopes = state.withdrawals().getScopes();
+        int lastRow = (int) Math.min(scopes.getLastRow(), (long) cursor + maxRowCount);
+        IntStream.rangeClosed(cursor + 1, lastRow)
+                .filter(scope -> scopes.isLive(scope) && scopes.getAccountId(scope) != Withdrawals.ALL_ACCOUNTS)
+                .forEach(scope -> scopes.visitUnacknowledged(
+                        scope,
+                        site,
+                        (requestId, timestamp) -> massCancels.add(new PendingMassCancel(
+                                scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), timestamp))));
+        return lastRow == scopes.getLastRow() ? 0 : lastRow;
     }
 
     private long sumAtRank(int book, int weight, long rank) {

@@ -218,6 +218,20 @@ class DelayedCancelTest extends ThreeSiteFixture {
                 .isBetween(9900L, 10_000L);
     }
 
+    @Test
+    void earlyMassCancelRunsOnceAndStopsAPostingThatIsImportedLater() {
+        venue.setIsolated(a.site, true);
+        a.offer(1, 90);
+        long timestamp = a.findEvents(EventType.POSTED).getFirst().getTimestamp();
+
+        b.commit(b.commands.writeEarlyMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS, timestamp));
+        b.commit(b.commands.writeEarlyMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS, timestamp));
+        healSite(a);
+
+        assertThat(b.findEvents(EventType.MASS_CANCELLED)).hasSize(1);
+        assertThat(a.engine.getPostingCount()).isZero();
+    }
+
     /** Wall time advances by a minute while shard time stands still. */
     private List<Long> postDuringDowntime(boolean hasValidClock) {
         venue.setIsolated(c.site, true);

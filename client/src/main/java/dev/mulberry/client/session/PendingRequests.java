@@ -73,6 +73,9 @@ final class PendingRequests {
         @Nullable
         LongSupplier relayedAgeMillis;
 
+        /** The last copy was a mass cancel without the mark of a resend, which is refused if a relayed copy overtakes it. */
+        boolean sentAsFirstCopy;
+
         /** Null until a report shows that an earlier copy ran. */
         @Nullable
         RepeatedAnswer repeatedAnswer;
@@ -380,7 +383,7 @@ final class PendingRequests {
         boolean retry = entry.request.isCancel()
                 ? Protocol.isTransient(reason) || reason == Reason.OUTCOME_UNKNOWN || instrumentExpected
                 : Protocol.isTransient(reason) && entry.uncertain;
-        if (retry) {
+        if (retry || (reason == Reason.REQUEST_ID_REUSED && entry.sentAsFirstCopy && entry.uncertain)) {
             rejectedEntries.add(entry);
         } else if (reason == Reason.REQUEST_ID_REUSED && entry.isRepeatOfAcceptedCancel()) {
             removeEntry(requestId);
@@ -682,6 +685,7 @@ final class PendingRequests {
                             || resendDetector.mayHaveRun(massCancel.requestId(), getSubmissionNanos(entry)))) {
                 ageMillis = AGE_OF_RESEND;
             }
+            entry.sentAsFirstCopy = ageMillis == 0;
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
         }

@@ -37,7 +37,8 @@ final class RepeatedAnswer {
 
     /** Records {@code report}, and returns true, if it is the next one that the request lacks. */
     boolean acceptRepeatedReport(ExecutionReportDecoder report) {
-        if (report.timestamp() <= lastTimestamp
+        // The final report can come from another site, with the timestamp of the previous one.
+        if ((report.timestamp() <= lastTimestamp && !report.flags().terminal())
                 || report.timestamp() >= firstStreamedTimestamp
                 || (isOrder && getPreviousFilledQuantity(report) > filledQuantity)) {
             return false;

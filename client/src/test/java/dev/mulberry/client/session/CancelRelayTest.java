@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
 import java.util.Arrays;
@@ -73,6 +74,19 @@ class CancelRelayTest extends SessionFixture {
 
         assertThat(siteC.getActive().massCancelAgesMillis).hasSize(2).allMatch(age -> age > 4900 && age <= 5100);
         assertThat(siteC.getActive().withdrawnIds).containsOnly(1L);
+    }
+
+    @Test
+    void massCancelThatItsRelayedCopyOvertakesIsSentAgainAsAResend() {
+        startSession(OPTIONS.withCancelRelayDelay(Duration.ofMillis(100)));
+        sendRequest(new MassCancel(2, null));
+        advanceMillis(120);
+
+        site.getActive().sendRejection(2, Reason.REQUEST_ID_REUSED);
+        advanceMillis(200);
+
+        assertEvents();
+        assertThat(site.getActive().massCancelAgesMillis).containsExactly(0L, -1L);
     }
 
     @Test

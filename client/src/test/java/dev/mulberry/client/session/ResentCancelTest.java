@@ -32,6 +32,22 @@ class ResentCancelTest extends SessionFixture {
         assertCancelEndedStartsStatusQuery();
     }
 
+    @Test
+    void finalReportOfAnotherSiteMayHaveTheTimestampOfTheAcceptance() {
+        repeatAcceptance();
+
+        site.getActive()
+                .sendReport(
+                        2,
+                        11,
+                        report -> report.timestamp(10)
+                                .reportType(ReportType.CANCELLED)
+                                .flags()
+                                .duplicate(true));
+
+        assertEvents("repeated 2", "repeated 2");
+    }
+
     private void repeatAcceptance() {
         site.getActive()
                 .sendReport(

@@ -13,6 +13,7 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * What the mass cancels of each scope, which is an account and one or all instruments, have covered.
@@ -66,6 +67,9 @@ public final class CancelScopes extends RequestRows {
     /** 1 while {@link HeldPostings} refers to the scope. */
     private static final int QUEUED = LAYOUT.addLong();
 
+    /** The latest mass cancel that this site logged for another site, and not for a client. */
+    private static final int EARLY_COPY_ID = LAYOUT.addLong();
+
     private final OriginLogs logs;
     private final Membership membership;
     private final int localSite;
@@ -89,12 +93,28 @@ public final class CancelScopes extends RequestRows {
         return findRecent(scope, requestId) != NOT_RECENT;
     }
 
-    /** Returns whether only other sites have logged the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
+    /** Returns whether only other sites have accepted the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
     public boolean isRemoteAndAcceptedAfter(int scope, long requestId, long timestamp) {
         int slot = findRecent(scope, requestId);
         return slot != NOT_RECENT
-                && table.get(scope, getCopyColumns(localSite) + slot) == 0
+                && (table.get(scope, getCopyColumns(localSite) + slot) == 0
+                        || table.get(scope, EARLY_COPY_ID) == requestId)
                 && table.get(scope, SLOT_LIMITS + slot) > timestamp + MAX_CLOCK_DIFFERENCE_NANOS;
+    }
+
+    public void markEarlyCopy(int scope, long requestId) {
+        table.set(scope, EARLY_COPY_ID, requestId);
+    }
+
+    /** Passes to {@code consumer} the id and acceptance timestamp of each recent mass cancel that {@code site} has not acknowledged. */
+    public void visitUnacknowledged(int scope, int site, LongLongConsumer consumer) {
+        for (int slot = RECENT_SLOT_COUNT - 1; slot >= 0; slot--) {
+            if (table.get(scope, SLOT_IDS + slot) != 0 && !hasImportedCopy(scope, site, slot)) {
+                consumer.accept(
+                        table.get(scope, SLOT_IDS + slot),
+                        table.get(scope, SLOT_LIMITS + slot) - MAX_CLOCK_DIFFERENCE_NANOS);
+            }
+        }
     }
 
     /** Applies the mass cancel that is the last event of {@code origin}. */

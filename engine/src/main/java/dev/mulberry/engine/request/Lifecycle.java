@@ -90,6 +90,13 @@ public final class Lifecycle {
         return posting != NO_ROW || orders.findFirst(accountId, requestId, instrumentId) != NO_ROW;
     }
 
+    /** Returns whether the request is an order that waits at another site, and no cancel of it is pending or may be deferred. */
+    public boolean isUncancelledRemoteOrder(int accountId, long requestId, int instrumentId) {
+        return remoteOrders.findFirst(accountId, requestId, instrumentId) != NO_ROW
+                && pending.findFirst(accountId, requestId, instrumentId) == NO_ROW
+                && deferredCancels.getCount() == 0;
+    }
+
     /** Returns whether {@link #applyEarlyCancel} would have an effect for the target. */
     public boolean needsEarlyCancel(int accountId, long targetRequestId, int instrumentId) {
         return isFillable(accountId, targetRequestId, instrumentId)
@@ -120,6 +127,18 @@ public final class Lifecycle {
         } else if (isFillable(accountId, targetRequestId, instrumentId)) {
             cancels.stopPostings(request);
             deferredCancels.append(DeferredCancels.KIND_REMOTE_CANCEL, request);
+        }
+    }
+
+    /** Returns whether {@link #applyEarlyMassCancel} may have an effect. */
+    public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
+        return massCancels.needsEarlyCopy(accountId, requestId, instrumentId) && deferredCancels.getCount() == 0;
+    }
+
+    /** Acts on another site's mass cancel before its event arrives. A shard that can log no event fills nothing, and is sent it again. */
+    public void applyEarlyMassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {
+        if (log.canAppend() && acceptanceTimestamp > 0 && needsEarlyMassCancel(accountId, requestId, instrumentId)) {
+            massCancels.logEarlyCopy(request.reset(accountId, requestId, instrumentId, 0), acceptanceTimestamp);
         }
     }
 

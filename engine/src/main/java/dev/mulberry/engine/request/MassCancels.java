@@ -22,6 +22,9 @@ public final class MassCancels {
     /** The request id of a mass cancel that no client sent. It covers only what this site knows. */
     public static final long UNSOLICITED = Long.MAX_VALUE;
 
+    /** In place of an age, marks a copy that is certainly no resend. */
+    public static final long AGE_OF_FIRST_COPY = -2;
+
     /** How long a copy may arrive after another site has accepted one: the client library's default request timeout. */
     private static final long MAX_COPY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -55,12 +58,11 @@ public final class MassCancels {
 
     /** Returns whether {@code request} may be a first copy that its own relayed copy has overtaken, and so is no reuse of its id. */
     boolean mayBeOvertaken(Request request) {
-        long nowTimestamp =
-                Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
+
         return scopes.isRemoteAndAcceptedAfter(
                 scopes.findScope(request.accountId, request.instrumentId),
                 request.requestId,
-                nowTimestamp - MAX_COPY_DELAY_NANOS);
+                readHybridTime() - MAX_COPY_DELAY_NANOS);
     }
 
     /** Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be wrong. */
@@ -79,6 +81,23 @@ public final class MassCancels {
         } else if (!isRepeat(request)) {
             logRequest(request, afterReconnection);
         }
+    }
+
+    boolean needsEarlyCopy(int accountId, long requestId, int instrumentId) {
+        return datesFromEarliestCopy()
+                && RequestRules.isValidId(accountId)
+                && instrumentId >= ALL_INSTRUMENTS
+                && requestId > 0
+                && requestId != UNSOLICITED
+                && !isApplied(accountId, requestId, instrumentId)
+                && !ids.mayBeEvicted(accountId, requestId);
+    }
+
+    /** Logs another site's mass cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
+    void logEarlyCopy(Request request, long acceptanceTimestamp) {
+        request.ageMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, readHybridTime() - acceptanceTimestamp));
+        logRequest(request, /* afterReconnection= */ false);
+        scopes.markEarlyCopy(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
     }
 
     /** Withdraws all that this site knows of the account, without an event. */
@@ -118,6 +137,10 @@ public final class MassCancels {
     private boolean isApplied(int accountId, long requestId, int instrumentId) {
         return scopes.hasRecentId(scopes.findScope(accountId, instrumentId), requestId)
                 || ids.containsId(accountId, requestId, instrumentId);
+    }
+
+    private long readHybridTime() {
+        return Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
     }
 
     private boolean datesFromEarliestCopy() {

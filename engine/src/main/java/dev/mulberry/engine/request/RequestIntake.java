@@ -142,7 +142,9 @@ public final class RequestIntake {
             return;
         }
         if (request.targetRequestId == 0) {
-            runMassCancel(hasAllFields && command.afterReconnection() != 0);
+            runMassCancel(
+                    hasAllFields && command.afterReconnection() != 0,
+                    hasAllFields && command.ageMillis() == MassCancels.AGE_OF_FIRST_COPY);
         } else {
             withdrawRequest(command.atAllSites() != 0);
         }
@@ -152,7 +154,7 @@ public final class RequestIntake {
     public void cancelAccount(int accountId) {
         request.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0);
         if (validateMassCancel()) {
-            runMassCancel(/* afterReconnection= */ false);
+            runMassCancel(/* afterReconnection= */ false, /* isFirstCopy= */ true);
         }
     }
 
@@ -195,13 +197,13 @@ public final class RequestIntake {
         return false;
     }
 
-    private void runMassCancel(boolean afterReconnection) {
+    private void runMassCancel(boolean afterReconnection, boolean isFirstCopy) {
         MassCancels massCancels = lifecycle.getMassCancels();
         boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request);
         if (massCancels.mayBeEvicted(request)) {
             refuseRequest(Reason.REQUEST_ID_REUSED);
         } else if (needsNoEvent || lifecycle.getDeferredCancels().containsMassCancel(request)) {
-            if (!massCancels.mayBeOvertaken(request)) {
+            if (isFirstCopy || !massCancels.mayBeOvertaken(request)) {
                 listener.onDuplicate(
                         request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
             }

@@ -59,7 +59,7 @@ final class DiskReserveGuard {
 
     private boolean stopsTarget(DirectBuffer command) {
         cancel.wrapAndApplyHeader(command, 0, header);
-        return shard.getEngine().isFillable(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId());
+        return shard.getEngine().isLiveTarget(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId());
     }
 
     private static boolean tryCount(Int2IntCounterMap counts, int accountId) {

@@ -79,7 +79,7 @@ final class MemoryGuard {
         }
         cancel.wrapAndApplyHeader(command, 0, header);
         return verdict == Verdict.ADMITTED
-                        || engine.isFillable(accountId, cancel.targetRequestId(), cancel.instrumentId())
+                        || engine.isLiveTarget(accountId, cancel.targetRequestId(), cancel.instrumentId())
                 ? Verdict.ADMITTED
                 : verdict;
     }

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestHandler {
     private static final int UNKNOWN_SHARD = -1;
+
+    /** From this schema version, a client gives each resent mass cancel an {@code ageMillis} other than 0. */
+    private static final int MARKED_RESEND_SCHEMA_VERSION = 4;
+
     private static final Rejection NOT_SUBSCRIBED =
             new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
     private static final Rejection SHARD_NOT_SELECTED =
@@ -176,8 +180,10 @@ final class RequestHandler {
         SessionMassCancels massCancels = session.getMassCancels();
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
         long ageMillis = massCancel.ageMillis() == MassCancelDecoder.ageMillisNullValue() ? 0 : massCancel.ageMillis();
+        boolean isFirstCopy = ageMillis == 0 && massCancel.actingVersion() >= MARKED_RESEND_SCHEMA_VERSION;
+        boolean afterReconnection = massCancels.isAfterReconnection(session.getLastReceiveNanos());
         PendingCommand.MassCancelProgress progress =
-                massCancels.startCopy(requestId, shardCount, ageMillis, session.getLastReceiveNanos());
+                massCancels.startCopy(requestId, shardCount, ageMillis != 0 || (afterReconnection && !isFirstCopy));
         massCancels.recordMassCancel(
                 requestId,
                 instrumentId,
@@ -187,8 +193,8 @@ final class RequestHandler {
                 session.getAccount().id(),
                 requestId,
                 instrumentId,
-                massCancels.isAfterReconnection(session.getLastReceiveNanos()),
-                ageMillis);
+                afterReconnection,
+                isFirstCopy ? CommandWriter.AGE_OF_FIRST_COPY : ageMillis);
         context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);

@@ -49,12 +49,11 @@ final class SessionMassCancels {
     }
 
     /** Returns the progress of a new copy of {@code massCancelId}, which goes to {@code shardCount} shards. */
-    MassCancelProgress startCopy(long massCancelId, int shardCount, long ageMillis, long nowNanos) {
+    MassCancelProgress startCopy(long massCancelId, int shardCount, boolean mayBeResend) {
         MassCancelProgress progress = new MassCancelProgress();
         progress.remainingShardCount = shardCount;
         progress.effectiveShardCount = shardCount;
-        progress.mayBeResend =
-                unansweredById.put(massCancelId, progress) != null || ageMillis != 0 || isAfterReconnection(nowNanos);
+        progress.mayBeResend = unansweredById.put(massCancelId, progress) != null || mayBeResend;
         if (unansweredById.size() > MAX_SCOPE_COUNT) {
             unansweredById.pollFirstEntry();
         }

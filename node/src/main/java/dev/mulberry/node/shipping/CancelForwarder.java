@@ -1,7 +1,9 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
 import java.util.ArrayList;
@@ -9,19 +11,29 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel that it has not
+ * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel and mass cancel that it has not
  * acknowledged, outside the log and on the live connection, and cancels the targets at once. That is always safe,
  * and a lost message costs only time, since the cancel itself follows in the log.
  */
 final class CancelForwarder {
     private static final int SCAN_STEP_ROWS = 256;
+
+    /** A scope has up to eight mass cancels. */
+    private static final int SCAN_STEP_SCOPES = SCAN_STEP_ROWS / 8;
+
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
     private final List<PendingCancel> unsentCancels = new ArrayList<>();
+    private final List<PendingMassCancel> unsentMassCancels = new ArrayList<>();
+
     private boolean isActive;
+
+    /** A scan visits the scopes of mass cancels, and then the pending cancels. */
+    private boolean hasScannedScopes;
+
     private int scanCursor;
     private long nextScanNanos;
 
@@ -35,6 +47,7 @@ final class CancelForwarder {
     void setActive(boolean isReceiverBehind) {
         if (!isActive) {
             scanCursor = 0;
+            hasScannedScopes = false;
             nextScanNanos = 0;
         }
         isActive = isReceiverBehind;
@@ -50,6 +63,18 @@ final class CancelForwarder {
         }
     }
 
+    void onMassCancelled(int origin, Event event) {
+        if (isActive && origin != link.getSite()) {
+            long acceptanceTimestamp =
+                    event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
+            unsentMassCancels.add(new PendingMassCancel(
+                    event.getAccountId(), event.getRequestId(), event.getInstrumentId(), acceptanceTimestamp));
+            if (unsentMassCancels.size() >= SCAN_STEP_ROWS) {
+                flushCancels();
+            }
+        }
+    }
+
     /** Returns whether some cancel that was pending when forwarding started has not been sent yet. */
     boolean isInFirstScan() {
         return isActive && nextScanNanos == 0;
@@ -60,13 +85,26 @@ final class CancelForwarder {
     }
 
     void scanNextRows(long nowNanos) {
+        if (!hasScannedScopes) {
+            scanCursor = shard.getEngine()
+                    .scanPendingMassCancels(link.getSite(), scanCursor, SCAN_STEP_SCOPES, unsentMassCancels);
+            hasScannedScopes = scanCursor == 0;
+            if (!hasScannedScopes) {
+                return;
+            }
+        }
         scanCursor = shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
         if (scanCursor == 0) {
+            hasScannedScopes = false;
             nextScanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
         }
     }
 
     void flushCancels() {
+        if (!unsentMassCancels.isEmpty()) {
+            sender.sendEarlyMassCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), unsentMassCancels);
+            unsentMassCancels.clear();
+        }
         if (!unsentCancels.isEmpty()) {
             sender.sendEarlyCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), unsentCancels);
             unsentCancels.clear();

@@ -2,8 +2,11 @@ package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.codec.EarlyCancelsDecoder;
+import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder;
+import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder.MassCancelsDecoder;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderDecoder;
@@ -23,6 +26,8 @@ final class ShippingReader {
         void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events);
 
         void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel);
+
+        void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel);
     }
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -56,6 +61,12 @@ final class ShippingReader {
         } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
             earlyCancels.wrapAndApplyHeader(buffer, offset, header);
             readEarlyCancels(source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
+        } else if (templateId == EarlyMassCancelsDecoder.TEMPLATE_ID
+                && blockLength >= EarlyMassCancelsDecoder.BLOCK_LENGTH) {
+            readEarlyMassCancels(
+                    source,
+                    new EarlyMassCancelsDecoder().wrapAndApplyHeader(buffer, offset, header),
+                    tailLength - MassCancelsDecoder.HEADER_SIZE);
         }
     }
 
@@ -81,6 +92,24 @@ final class ShippingReader {
                     earlyCancels.senderIncarnation(),
                     new PendingCancel(
                             cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId()));
+        }
+    }
+
+    private void readEarlyMassCancels(int source, EarlyMassCancelsDecoder message, int availableBytes) {
+        if (availableBytes < 0) {
+            return;
+        }
+        MassCancelsDecoder group = message.massCancels();
+        if (group.actingBlockLength() < MassCancelsDecoder.sbeBlockLength()
+                || (long) group.count() * group.actingBlockLength() > availableBytes) {
+            return;
+        }
+        for (MassCancelsDecoder item : group) {
+            handler.onEarlyMassCancel(
+                    source,
+                    message.senderIncarnation(),
+                    new PendingMassCancel(
+                            item.accountId(), item.requestId(), item.instrumentId(), item.acceptanceTimestamp()));
         }
     }
 

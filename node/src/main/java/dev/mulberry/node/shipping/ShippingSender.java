@@ -1,12 +1,14 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.EarlyCancelsEncoder;
+import dev.mulberry.node.shipping.codec.EarlyMassCancelsEncoder;
 import dev.mulberry.node.shipping.codec.EventBatchEncoder;
 import dev.mulberry.node.shipping.codec.HeartbeatEncoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderEncoder;
@@ -124,6 +126,21 @@ final class ShippingSender {
                     .targetRequestId(cancel.targetRequestId());
         }
         sendOutput(destination, cancelsEncoder.limit());
+    }
+
+    void sendEarlyMassCancels(int destination, List<PendingMassCancel> massCancels) {
+        EarlyMassCancelsEncoder encoder = new EarlyMassCancelsEncoder()
+                .wrapAndApplyHeader(output, 0, header)
+                .senderIncarnation(getIncarnation());
+        EarlyMassCancelsEncoder.MassCancelsEncoder group = encoder.massCancelsCount(massCancels.size());
+        for (PendingMassCancel massCancel : massCancels) {
+            group.next()
+                    .accountId(massCancel.accountId())
+                    .instrumentId(massCancel.instrumentId())
+                    .requestId(massCancel.requestId())
+                    .acceptanceTimestamp(massCancel.acceptanceTimestamp());
+        }
+        sendOutput(destination, encoder.limit());
     }
 
     private int getIncarnation() {

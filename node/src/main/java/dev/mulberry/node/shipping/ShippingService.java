@@ -2,6 +2,7 @@ package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Address;
@@ -105,6 +106,25 @@ public final class ShippingService implements ShardService {
                 earlyCancelCounter.increment();
                 int length = commands.writeEarlyCancel(
                         cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId());
+                shard.propose(commands.getBuffer(), 0, length);
+            }
+        }
+
+        /** No target bounds these, so they pause with the imports at a nearly full disk. */
+        @Override
+        public void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel) {
+            if (session != null
+                    && isActiveRemote(source, senderIncarnation)
+                    && !shard.getNodeContext().isShardImportPaused(shard.getShardId())
+                    && shard.getEngine()
+                            .needsEarlyMassCancel(
+                                    massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId())) {
+                earlyCancelCounter.increment();
+                int length = commands.writeEarlyMassCancel(
+                        massCancel.accountId(),
+                        massCancel.requestId(),
+                        massCancel.instrumentId(),
+                        massCancel.acceptanceTimestamp());
                 shard.propose(commands.getBuffer(), 0, length);
             }
         }

@@ -67,7 +67,10 @@ final class SiteExporter {
     }
 
     void onEvent(int origin, Event event) {
-        if (event.getType() == EventType.CANCEL_PENDING && isRequested(origin)) {
+        if (event.getType() == EventType.MASS_CANCELLED && isRequested(origin)) {
+            hasCancel = true;
+            cancelForwarder.onMassCancelled(origin, event);
+        } else if (event.getType() == EventType.CANCEL_PENDING && isRequested(origin)) {
             hasCancel = true;
             cancelForwarder.onCancelPending(origin, event);
         } else if (isUrgent(event) && isRequested(origin)) {

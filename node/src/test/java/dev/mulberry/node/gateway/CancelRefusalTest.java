@@ -68,7 +68,23 @@ class CancelRefusalTest extends VenueFixture {
     }
 
     @Test
-    @ExpectedToFail("Only a target that this site can fill is exempt from the allowance")
+    void orderAtAStalledSiteExemptsOnlyItsFirstCancel() {
+        venue.connect("b1", "trader-1")
+                .sendOrder(2, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
+        leader.getNodeContext().setDiskNearlyFull(true);
+        trader.sendTogether(() -> LongStream.range(10, 10 + 4096).forEach(requestId -> trader.cancel(requestId, 2, 1)));
+        venue.runMillis(1000);
+        venue.getLeader(FakeVenue.SITE_B, 0).committing = false;
+
+        trader.cancel(6000, 2, 2);
+        venue.runMillis(100);
+        trader.cancel(6001, 2, 2);
+        venue.runMillis(100);
+
+        assertThat(trader.reasons).containsExactly(Reason.DISK_FULL);
+    }
+
+    @Test
     void cancelOfAnOrderAtAnotherSiteExceedsTheDiskAllowance() {
         assertRemoteOrderIsCancelledAfter(/* ineffectiveCancelCount= */ 4096);
     }

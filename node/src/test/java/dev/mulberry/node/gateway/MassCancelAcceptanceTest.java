@@ -11,6 +11,7 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -73,20 +74,39 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @Test
-    @ExpectedToFail("The gateway cannot tell this from the resend of an unanswered mass cancel")
+    @ExpectedToFail("A client of schema version 3 resends an unanswered mass cancel with the same bytes")
+    void reusedIdOfAnEarlierSchemaIsRefusedJustAfterAReconnection() {
+        cancelAllAndPost();
+        FakeClient reconnected = reconnect(sender, "a2", "dealer-1");
+
+        sendMassCancel(reconnected, /* schemaVersion= */ 3, /* ageMillis= */ 0);
+
+        assertThat(reconnected.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
+    }
+
+    @Test
+    void idThatAnotherSiteHasJustAcceptedIsRefused() {
+        venue.connect("b1", "dealer-1").cancelAll(2);
+        venue.runMillis(1000);
+        sender.post(3, 0, 30);
+
+        assertReusedIdIsRefused(sender);
+    }
+
+    @Test
     void reusedIdIsRefusedJustAfterAReconnection() {
         cancelAllAndPost();
 
         assertReusedIdIsRefused(reconnect(sender, "a2", "dealer-1"));
     }
 
-    @Test
-    void resendAfterAReconnectionIsAccepted() {
+    @ParameterizedTest
+    @CsvSource({"3,0", "4,-1"})
+    void resendAfterAReconnectionIsAccepted(int schemaVersion, long ageMillis) {
         sender.cancelAll(2);
         FakeClient reconnected = reconnect(sender, "a2", "dealer-1");
         venue.runMillis(100);
-        reconnected.cancelAll(2);
-        venue.runMillis(100);
+        sendMassCancel(reconnected, schemaVersion, ageMillis);
 
         assertThat(hasAcceptance(reconnected)).isTrue();
     }
@@ -115,11 +135,11 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @Test
-    void firstCopyIsAcceptedAfterItsRelayedCopyWasImported() {
+    void firstCopyOfAnEarlierSchemaIsAcceptedAfterItsRelayedCopyWasImported() {
         venue.connect("b1", "dealer-1").cancelAll(2);
         venue.runMillis(1000);
-        sender.cancelAll(2);
-        venue.runMillis(100);
+
+        sendMassCancel(sender, /* schemaVersion= */ 3, /* ageMillis= */ 0);
 
         assertThat(sender.reasons).isEmpty();
         assertThat(hasAcceptance(sender)).isTrue();
@@ -148,15 +168,19 @@ class MassCancelAcceptanceTest extends VenueFixture {
     @Test
     void reusedIdIsRefusedInASchemaVersionWithoutAges() {
         cancelAllAndPost();
-        sender.sendMessage(new MassCancelEncoder(), request -> {
-            request.requestId(2).instrumentId(-1);
-            new MessageHeaderEncoder()
-                    .wrap(request.buffer(), request.offset() - MessageHeaderEncoder.ENCODED_LENGTH)
-                    .version(2);
-        });
-        venue.runMillis(100);
+        sendMassCancel(sender, /* schemaVersion= */ 2, /* ageMillis= */ 0);
 
         assertThat(sender.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
+    }
+
+    private void sendMassCancel(FakeClient client, int schemaVersion, long ageMillis) {
+        client.sendMessage(new MassCancelEncoder(), request -> {
+            request.requestId(2).instrumentId(-1).ageMillis(ageMillis);
+            new MessageHeaderEncoder()
+                    .wrap(request.buffer(), request.offset() - MessageHeaderEncoder.ENCODED_LENGTH)
+                    .version(schemaVersion);
+        });
+        venue.runMillis(100);
     }
 
     private void cancelAllAndPost() {

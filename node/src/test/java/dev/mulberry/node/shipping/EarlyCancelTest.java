@@ -53,6 +53,45 @@ class EarlyCancelTest {
         assertThat(findState(C, offerId)).contains(PostingState.CANCEL_PENDING);
     }
 
+    @Test
+    void massCancelEndsARemoteOrderAheadOfEventsWhoseTimestampsAreInTheFuture() {
+        sites.postOffer(A, 900);
+        sites.waitUntilConverged();
+        long orderId = sites.placeRestingOrder(B);
+        setAllClockOffsets(Duration.ofMinutes(5));
+        sites.runLoad(100, 1);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ZERO);
+        assertThat(sites.isFillable(B, orderId)).isTrue();
+
+        sites.sendMassCancel(A);
+        sites.advanceMillis(1500);
+
+        assertThat(sites.isFillable(B, orderId)).isFalse();
+    }
+
+    @Test
+    void massCancelOvertakesABacklogAndSparesALaterOrder() {
+        sites.postOffer(A, 900_000_000);
+        sites.runLoad(500, 1);
+        sites.network.isolateSite(C);
+        long orderId = sites.placeRestingOrder(C);
+        sites.runLoad(5000, 1);
+        long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
+        sites.sendMassCancel(A);
+        sites.advanceMillis(1500);
+        long laterOrderId = sites.placeRestingOrder(C);
+        sites.advanceMillis(100);
+        assertThat(sites.isFillable(C, orderId)).isTrue();
+        sites.network.healLinks();
+
+        sites.waitUntil(() -> !sites.isFillable(C, orderId));
+
+        assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
+        sites.waitUntilConverged();
+        assertThat(sites.isFillable(C, laterOrderId)).isTrue();
+    }
+
     private void setAllClockOffsets(Duration offset) {
         TimeEstimate estimate = new TimeEstimate(sites.getMonotonicNanos(), sites.getWallNanos() + offset.toNanos(), 0);
         for (int site = A; site <= C; site++) {

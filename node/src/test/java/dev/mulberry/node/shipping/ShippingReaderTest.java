@@ -3,6 +3,7 @@ package dev.mulberry.node.shipping;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.PendingCancel;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -60,6 +61,11 @@ class ShippingReaderTest implements ShippingReader.Handler {
     @Override
     public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {
         receivedValues.add(cancel);
+    }
+
+    @Override
+    public void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel) {
+        receivedValues.add(massCancel);
     }
 
     private static ByteBuffer beginMessage(int templateId, int blockLength) {

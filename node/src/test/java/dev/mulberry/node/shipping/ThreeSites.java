@@ -110,6 +110,17 @@ final class ThreeSites implements TimeSource {
         proposeCommand(site, commands.writeCancel(DEALER, ++lastRequestId, INSTRUMENT, offerId));
     }
 
+    long placeRestingOrder(int site) {
+        proposeCommand(
+                site,
+                commands.writeOrder(DEALER, ++lastRequestId, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 250));
+        return lastRequestId;
+    }
+
+    void sendMassCancel(int site) {
+        proposeCommand(site, commands.writeMassCancel(DEALER, ++lastRequestId, INSTRUMENT));
+    }
+
     void sendBuyOrder(int site, long quantity) {
         proposeCommand(
                 site,

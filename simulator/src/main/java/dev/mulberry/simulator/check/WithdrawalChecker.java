@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -28,6 +29,9 @@ final class WithdrawalChecker {
 
     /** A mass cancel can commit seconds after it was stamped, and spares what was stamped over this much later. */
     private static final long MAX_LEAD_NANOS = 1_000_000_000;
+
+    /** An age is rounded down to a millisecond at each of the two sites that a copy can be sent ahead to. */
+    private static final long MAX_AGE_ROUNDING_NANOS = 2_100_000;
 
     /** Under earlier rules a deferred mass cancel dates from its event. */
     private static final int DEFERRAL_AGE_RULES_VERSION = 5;
@@ -59,6 +63,8 @@ final class WithdrawalChecker {
         long closeSequence;
     }
 
+    private record Copy(long timestamp, long ageMillis, long acceptanceTimestamp) {}
+
     private record Start(View view, long sequence, long timestamp) {}
 
     private final Map<ViewKey, View> views = new HashMap<>();
@@ -67,6 +73,7 @@ final class WithdrawalChecker {
     private final Map<RequestKey, Long> acceptanceSequences = new HashMap<>();
     private final Map<RequestKey, Long> sendSequences = new HashMap<>();
     private final Map<RequestKey, Long> sendNanosByRequest = new HashMap<>();
+    private final Map<MassCancel, Set<Copy>> copiesByMassCancel = new HashMap<>();
     private final Set<MassCancel> deferredMassCancels = new HashSet<>();
 
     /** The highest timestamp that any copy of each mass cancel may cover. */
@@ -255,8 +262,9 @@ final class WithdrawalChecker {
     }
 
     private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
-        getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, event.getTimestamp());
-        getView(viewKey).ageMillisByMassCancel.putIfAbsent(massCancel, event.get(EventField.AGE_MILLIS));
+        Copy copy = findSourceCopy(massCancel, event);
+        getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, copy.timestamp());
+        getView(viewKey).ageMillisByMassCancel.putIfAbsent(massCancel, copy.ageMillis());
         if (massCancel.accountId() != ALL_ACCOUNTS) {
             getView(viewKey)
                     .earliestLimitsByMassCancel
@@ -264,6 +272,18 @@ final class WithdrawalChecker {
         }
         firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
         getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
+    }
+
+    /** A copy that was sent ahead of a backlog stands for the one from which it has its acceptance time. */
+    private Copy findSourceCopy(MassCancel massCancel, Event event) {
+        Copy copy = new Copy(event.getTimestamp(), event.get(EventField.AGE_MILLIS), computeAcceptanceTimestamp(event));
+        Set<Copy> copies = copiesByMassCancel.computeIfAbsent(massCancel, _ -> new LinkedHashSet<>());
+        copies.add(copy);
+        return copies.stream()
+                .filter(source ->
+                        Math.abs(source.acceptanceTimestamp() - copy.acceptanceTimestamp()) <= MAX_AGE_ROUNDING_NANOS)
+                .findFirst()
+                .orElseThrow();
     }
 
     private Start getStart(RequestKey key) {

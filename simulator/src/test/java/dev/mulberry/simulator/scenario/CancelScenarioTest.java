@@ -6,6 +6,8 @@ import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder;
 import dev.mulberry.protocol.PostingState;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Fault;
@@ -104,7 +106,12 @@ class CancelScenarioTest extends Scenario {
         SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "c");
         remoteDealer.setLastRequestId(1_000_000);
         runForMillis(300);
-        dropMessages(Links.oneWay("a", "c").or(Links.oneWay("b", "c")).and(Scenario::isEventBatch));
+        dropMessages(Links.oneWay("a", "c")
+                .or(Links.oneWay("b", "c"))
+                .and(message -> isEventBatch(message)
+                        || (message.getSchemaId() == EarlyMassCancelsDecoder.SCHEMA_ID
+                                && MessageHeaders.getTemplateId(message.bytes(), 0)
+                                        == EarlyMassCancelsDecoder.TEMPLATE_ID)));
 
         cancelAll(dealer);
         runForMillis(800);

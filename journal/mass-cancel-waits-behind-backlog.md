@@ -1,0 +1,13 @@
+# A mass cancel waited behind a backlog while orders at other sites traded
+
+**Found by** following up [the same fault for postings](future-timestamps-block-cancels.md). After clocks were set back by 5 minutes, an order that rested at b outlived a mass cancel at a until time had caught up.
+The backlog of a heal had the same effect.
+
+**Cause.** Only pending cancels were sent ahead. A site logs one for each posting that it knows, and none for another site's order.
+
+**Fix.** A site also sends its unacknowledged mass cancels ahead, with the timestamps of their acceptance. From rules version 5 the receiver logs a copy with that age, as it would for a client's repeat.
+Sending a cancel for each known remote order was the first idea, but the order can itself be in a backlog.
+
+**Tests.** `EarlyCancelTest`. A scenario in which a site must not hear of a mass cancel now drops this message too, and the simulator dates such a copy from its source.
+
+**Cost.** One shipping message, which 0.5.0 ignores, and one command. A site that is behind reports the cancelled postings too.
