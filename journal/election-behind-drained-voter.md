@@ -12,8 +12,13 @@ groups.
 
 That was one of two causes, and the test failed again after further changes. The late order was for a shard that had kept its leader:
 `ElectionGate` held the moved session's reports until the slowest election of another shard had ended. The gate protects elections from a
-thousand replays, so a loop with at most 32 sessions now bypasses it. One of eight other seeds still stalls for 60 ms, which was not traced.
+thousand replays, so a loop with at most 32 sessions now bypasses it.
 
-**Test.** `LargestClusterTest`, unchanged.
+Six of 32 other seeds still stalled for 26 to 62 ms. In the four that we traced, the node was killed just after the drained one had handed it a
+leadership. The third voter saw the reset while its vote was not yet durable, and then restarted its timer, as it does for a slow disk. So
+the drained voter stood, 50 ms later. A voter whose candidate has failed now stands after the sync, and all 32 seeds stay below 15 ms. Our
+first guess, that the reset had overtaken the vote request, was wrong.
+
+**Test.** `LargestClusterTest`, unchanged, and `ElectionTest`.
 
 **Cost.** None.

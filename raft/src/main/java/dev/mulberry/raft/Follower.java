@@ -22,6 +22,7 @@ final class Follower implements Role {
     private boolean heartbeatPending;
     private boolean votePending;
     private long candidateNonce;
+    private boolean candidateSuspected;
     private WaitReason replicationWait = WaitReason.NONE;
 
     /** Runs while there is no leader and this replica may not stand: its floor may be lost, or it may be removed. */
@@ -68,6 +69,7 @@ final class Follower implements Role {
             suspectLeader();
         } else if (leaderId == RaftGroup.NO_NODE && nodeId == state.persistent.getVotedFor()) {
             // The candidate failed between this replica's vote and its own first entry.
+            candidateSuspected = true;
             timer.scheduleElection(nodeId, candidateNonce);
         }
     }
@@ -88,6 +90,7 @@ final class Follower implements Role {
         leaderId = senderId;
         leaderNonce = append.nonce();
         survey = null;
+        candidateSuspected = false;
         timer.onContact();
         if (append.flags().noRollback() && append.followerRecoveryEpoch() == state.fence.getRecoveryEpoch()) {
             state.recovery.setRollbackPossible(false);
@@ -149,6 +152,9 @@ final class Follower implements Role {
                 survey = new RecoverySurvey(state);
             } else if (state.recovery.isRecovered() && state.persistent.isHardStateDurable()) {
                 state.changeRole(new PreCandidate(state));
+            } else if (candidateSuspected && !state.persistent.isHardStateDurable()) {
+                // The poll that follows the sync starts the election.
+                return state.nowNanos + state.settings.electionStaggerNanos();
             } else {
                 // A disk slower than the election timeout would otherwise outbid every election that it votes in.
                 timer.restart();

@@ -37,6 +37,19 @@ class ElectionTest {
     }
 
     @Test
+    void voterStandsAtOnceIfItsCandidateIsKilledBeforeTheVoteIsDurable() {
+        RaftGroup drainedLeader = cluster.getNode(1).group;
+        long term = drainedLeader.getTerm();
+        cluster.runUntil(() -> drainedLeader.transferLeadership(2));
+        drainedLeader.setPreferNotToLead(true);
+        cluster.runUntil(() -> cluster.getNode(3).group.getTerm() > term);
+
+        cluster.getNode(2).kill();
+
+        assertThat(cluster.measureMillis(() -> cluster.awaitLeaderOtherThan(1))).isLessThan(20);
+    }
+
+    @Test
     void followerThatWasCutOffOrLostAConnectionDoesNotDisruptTheLeader() {
         long term = cluster.awaitLeader().group.getTerm();
         cluster.dropMessages(message -> message.involves(1) && message.involves(3));
