@@ -9,6 +9,10 @@ and `status` showed no problem.
 From the same tester's leads: `init` renews a certificate that is not yet valid, and a cluster file is reloaded when it becomes
 readable.
 
-**Tests.** `CertificateExpiryTest` and `DeploymentFilesTest`.
+**A drain ignored it.** The expired node keeps its connections, so it counted as up to date. `node drain` called a second node safe to
+stop, which after its restart could not connect, and the site took no orders. A drain now refuses if a majority needs such a node.
+
+**Tests.** `ServerProcessTest`, `PlacementTest` and `DeploymentFilesTest`. `CertificateExpiryTest` covers only the dates and the text, and would
+pass without the check of readiness.
 
 **Cost.** Nothing.

@@ -7,12 +7,14 @@ import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.CpuAssignment;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.deployment.NativeLibraries;
+import dev.mulberry.server.loop.StallDetector;
 import dev.mulberry.server.monitoring.LoadLogger;
 import dev.mulberry.server.monitoring.MonitoringServer;
 import dev.mulberry.server.monitoring.NodeMetrics;
@@ -42,6 +44,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -62,6 +65,7 @@ public final class ServerProcess {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
     private final ClusterConfiguration cluster;
@@ -144,11 +148,14 @@ public final class ServerProcess {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
             LoadLogger loadLogger = new LoadLogger(
                     server.getNode().getContext(), server.getLoops().createBusyShareMeter());
+            StallDetector stalls = new StallDetector(server.getLoops(), STALL_TIMEOUT.dividedBy(CHECK_INTERVAL));
             while (true) {
                 loadLogger.logChanges(timeSource.getMonotonicNanos());
                 server.requireUniqueProcess();
                 requireValidKey(server.getTls());
-                checkNode(server, warmUp.isAlive());
+                reloadFiles(server.getNode());
+                Readiness current = checkNode(server, stalls, getWallTime(timeSource));
+                setReadiness(warmUp.isAlive() ? Readiness.notReady("warming up") : current);
                 engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);
             }
@@ -180,7 +187,7 @@ public final class ServerProcess {
         // In a new cluster every node is cold, and deferring to the first warm one would only move leaders twice.
         server.getNode().getContext().setWarmingUp(!bootstrapped);
         CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
-        server.getNode().addProblemSource(() -> expiry.listProblems(Instant.now()));
+        server.getNode().addProblemSource(() -> expiry.listProblems(getWallTime(environment.timeSource())));
         server.startThreads();
         return server;
     }
@@ -245,22 +252,32 @@ public final class ServerProcess {
         }
     }
 
-    private static Readiness evaluateReadiness(NodeServer server) {
+    private static Instant getWallTime(TimeSource timeSource) {
+        return Instant.EPOCH.plusNanos(timeSource.getWallNanos());
+    }
+
+    private static Readiness checkNode(NodeServer server, StallDetector stalls, Instant now) {
         CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
-        Instant now = Instant.now();
+        server.getNode().getContext().setCertificateExpired(expiry.hasPassed(now));
+        OptionalInt stalledAddress = stalls.checkLoops();
+        if (stalledAddress.isPresent()) {
+            return Readiness.notReady("its loop " + Address.formatAddress(stalledAddress.getAsInt())
+                    + " has made no progress for " + STALL_TIMEOUT.toSeconds() + " s");
+        }
         return expiry.hasPassed(now)
                 ? Readiness.notReady(expiry.listProblems(now).getFirst())
                 : Readiness.evaluateNode(server.getNode());
     }
 
-    private void checkNode(NodeServer server, boolean warmingUp) {
-        Node node = server.getNode();
+    private void reloadFiles(Node node) {
         if (watcher.reloadFile()) {
             node.getContext().setTopology(watcher.getTopology());
         }
         watcher.reloadRevokedKeys();
         watcher.reloadOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
-        Readiness current = warmingUp ? Readiness.notReady("warming up") : evaluateReadiness(server);
+    }
+
+    private void setReadiness(Readiness current) {
         if (current.ready() != readiness.ready()) {
             LOGGER.info(current.ready() ? "{}" : "not ready: {}", current.description());
         }

@@ -28,7 +28,7 @@ final class LeaderPlanner {
                 .flatMap(group -> listMoves(site, group))
                 .toList());
         while (steps.size() < MAX_TRANSFER_COUNT) {
-            Optional<Move> picked = loads.pickMoveBetweenLoops(candidates.stream(), TOLERANCE);
+            Optional<Move> picked = loads.pickMoveBetweenLoops(candidates, TOLERANCE);
             if (picked.isEmpty()) {
                 break;
             }

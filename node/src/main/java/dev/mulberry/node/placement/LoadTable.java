@@ -2,6 +2,7 @@ package dev.mulberry.node.placement;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
@@ -16,6 +17,9 @@ final class LoadTable {
 
     /** In average groups. A fraction of a node's load could exceed the whole load of one of its loops. */
     private static final double MAX_LOOP_MARGIN_GROUP_COUNT = 2.5;
+
+    /** The excess, in mean node loads, at which a node gives up leaderships of all its loops. From half of that it gains none. */
+    private static final double OVERLOAD_TOLERANCE = 2;
 
     private final SiteView site;
     private final Map<Integer, Double> loadsByNodeId = new HashMap<>();
@@ -61,13 +65,18 @@ final class LoadTable {
 
     /**
      * Like {@link #pickMove}, but compares the shard loops that would run the group. A leader's work is confined to its loop,
-     * so a hot shard gets that loop to itself, while its node's other loops keep their share.
+     * so a hot shard gets that loop to itself, while its node's other loops keep their share. They give it up only
+     * if the node as a whole is overloaded, because they share its log writer and network interface.
      */
-    Optional<Move> pickMoveBetweenLoops(Stream<Move> candidates, double tolerance) {
+    Optional<Move> pickMoveBetweenLoops(List<Move> candidates, double tolerance) {
         double margin = Math.min(
                 computeMargin(tolerance),
                 MAX_LOOP_MARGIN_GROUP_COUNT * totalLoad / site.groups().size());
-        return pickWidestMove(candidates, margin, this::getLoopDifference, this::getDifference);
+        double minNodeDifference = -computeMargin(OVERLOAD_TOLERANCE / 2);
+        Stream<Move> allowedMoves = candidates.stream()
+                .filter(move -> getDifference(move) - move.group().load() > minNodeDifference);
+        return pickWidestMove(allowedMoves, margin, this::getLoopDifference, this::getDifference)
+                .or(() -> pickMove(candidates.stream(), OVERLOAD_TOLERANCE));
     }
 
     private static Optional<Move> pickWidestMove(

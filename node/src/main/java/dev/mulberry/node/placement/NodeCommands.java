@@ -70,6 +70,18 @@ final class NodeCommands {
             throw new CommandException(refusal + "stopping it would leave " + groupCount + " groups without a majority"
                     + (causes.isEmpty() ? "" : "; draining, down or catching up: " + String.join(", ", causes)));
         }
+        IntPredicate isExpired =
+                otherId -> otherId != nodeId && site.getNode(otherId).certificateExpired();
+        if (site.countGroupsAtRisk(nodeId, isDraining.or(isExpired)) > 0) {
+            List<String> names = site.nodes().stream()
+                    .map(NodeView::nodeId)
+                    .filter(isExpired::test)
+                    .map(NodeId::formatName)
+                    .toList();
+            throw new CommandException(
+                    refusal + "the certificate of " + String.join(" and ", names)
+                            + " has expired, so a restarted node could not connect to a majority; renew it and restart its node first");
+        }
         // Only active nodes admit clients. They can be others than the voters while replicas move.
         int minActiveCount = site.replicaCount() / 2 + 1;
         long activeCount = countOtherActiveNodes(nodeId, site, data);

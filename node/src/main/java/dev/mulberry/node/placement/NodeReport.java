@@ -12,6 +12,7 @@ import java.util.List;
  * @param servingClients false once a drain has moved its clients to other nodes
  * @param catchingUp whether it is importing another site's backlog
  * @param saturated whether a thread of its order path has almost no idle time
+ * @param certificateExpired whether it can only keep the connections that it has
  * @param caughtUpGroups the groups whose log and history it holds in full
  */
 record NodeReport(
@@ -19,6 +20,7 @@ record NodeReport(
         boolean servingClients,
         boolean catchingUp,
         boolean saturated,
+        boolean certificateExpired,
         int shardLoopCount,
         List<Integer> caughtUpGroups,
         List<LedGroup> ledGroups) {
@@ -49,6 +51,7 @@ record NodeReport(
                 servingClients,
                 node.isCatchingUp(nowNanos),
                 saturated,
+                node.isCertificateExpired(),
                 node.getSettings().shardLoopCount(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)

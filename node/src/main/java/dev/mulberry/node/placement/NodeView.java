@@ -6,7 +6,13 @@ package dev.mulberry.node.placement;
  * @param stable whether it has been healthy for long enough to be given more work
  */
 record NodeView(
-        int nodeId, NodeState state, Liveness liveness, boolean stable, boolean servingClients, int shardLoopCount) {
+        int nodeId,
+        NodeState state,
+        Liveness liveness,
+        boolean stable,
+        boolean servingClients,
+        boolean certificateExpired,
+        int shardLoopCount) {
     /** How long a node has not answered. */
     enum Liveness {
         RUNNING,

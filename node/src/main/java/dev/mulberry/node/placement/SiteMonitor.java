@@ -76,10 +76,12 @@ final class SiteMonitor {
                     Liveness.RUNNING,
                     healthyNanos >= STABLE_NANOS,
                     report.servingClients(),
+                    report.certificateExpired(),
                     report.shardLoopCount());
         }
         Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
-        return new NodeView(nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, 1);
+        return new NodeView(
+                nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, false, 1);
     }
 
     private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {

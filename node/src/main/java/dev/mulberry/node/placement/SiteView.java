@@ -23,7 +23,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
         return nodes.stream()
                 .filter(node -> node.nodeId() == nodeId)
                 .findFirst()
-                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, 1));
+                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, 1));
     }
 
     /** Returns whether one of the group's replicas is being replaced or added. */
@@ -47,6 +47,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                                 Liveness.RUNNING,
                                 true,
                                 node.servingClients(),
+                                node.certificateExpired(),
                                 node.shardLoopCount()))
                 .toList();
         List<GroupView> recoveredGroups = groups.stream()

@@ -43,6 +43,7 @@ final class ModelSite {
     final List<Group> duplicateGroups = new ArrayList<>();
     final Set<Integer> stoppedNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
+    final Set<Integer> expiredCertificateNodeIds = new HashSet<>();
     final SiteMonitor monitor = new SiteMonitor(0);
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -103,7 +104,15 @@ final class ModelSite {
                     .toList();
             reports.put(
                     nodeId,
-                    new NodeReport(true, true, false, saturatedNodeIds.contains(nodeId), 2, groupIds, ledGroups));
+                    new NodeReport(
+                            true,
+                            true,
+                            false,
+                            saturatedNodeIds.contains(nodeId),
+                            expiredCertificateNodeIds.contains(nodeId),
+                            2,
+                            groupIds,
+                            ledGroups));
         });
         return monitor.recordSurvey(reports, topology, data, nowNanos);
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementTest {
     private static final int SETTLE_SECONDS = 200;
@@ -34,13 +33,13 @@ class PlacementTest {
         site.applyPeakLoad(0.3);
 
         assertThat(site.runForSeconds(SETTLE_SECONDS)).noneMatch(step -> step.group() == 0);
-        assertThat(site.runForSeconds(REPLICA_SETTLE_SECONDS, 30)).noneMatch(step -> step.group() == 0);
+        assertThat(site.runForSeconds(REPLICA_SETTLE_SECONDS)).noneMatch(step -> step.group() == 0);
         assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
         assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 6})
+    @ValueSource(ints = {3, 6, 16})
     void leadershipsLeaveAHotShardsNodeBeforeReplicasMove(int nodeCount) {
         ModelSite site = new ModelSite(nodeCount, 3);
         NodePlacement before = site.getPlacements().getFirst();
@@ -51,10 +50,16 @@ class PlacementTest {
         assertThat(site.getPlacements().getFirst().leaderCount()).isLessThan(before.leaderCount() * 4 / 5);
     }
 
-    @Test
-    @ExpectedToFail("The node gives up only one of its five leaderships")
-    void leadershipsLeaveAHotShardsNodeInASiteOf16Nodes() {
-        leadershipsLeaveAHotShardsNodeBeforeReplicasMove(16);
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9, 10, 11, 12, 13, 14, 15, 16})
+    void leadershipsDoNotReturnToAHotShardsNode(int nodeCount) {
+        ModelSite site = new ModelSite(nodeCount, 3);
+        site.applyPeakLoad(0.3);
+
+        assertThat(site.runForSeconds(SETTLE_SECONDS))
+                .filteredOn(step -> step.action() == Action.TRANSFER_LEADERSHIP)
+                .isNotEmpty()
+                .noneMatch(step -> step.subjectId() == 1);
     }
 
     @ParameterizedTest
@@ -168,6 +173,16 @@ class PlacementTest {
         assertThatThrownBy(() -> NodeCommands.requireSafeToStop(2, site.surveySite(), site.data))
                 .hasMessage(
                         "cannot drain a2: stopping it would leave 65 groups without a majority; draining, down or catching up: a1, a5");
+    }
+
+    @Test
+    void refusesADrainBesideANodeWhoseCertificateHasExpired() {
+        ModelSite site = new ModelSite(3, 3);
+        site.expiredCertificateNodeIds.add(2);
+        NodeCommands.requireSafeToStop(2, site.surveySite(), site.data);
+
+        assertThatThrownBy(() -> NodeCommands.requireSafeToStop(3, site.surveySite(), site.data))
+                .hasMessageContaining("cannot drain a3: the certificate of a2 has expired");
     }
 
     @Test

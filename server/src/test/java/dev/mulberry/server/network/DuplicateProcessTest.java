@@ -66,6 +66,18 @@ class DuplicateProcessTest {
     }
 
     @Test
+    void admitsAProcessAtWhoseOutdatedAddressAnotherNodeAnswers() throws Exception {
+        RecordingNode a2 = startNode("a2", peerAddresses);
+        RecordingNode a3 = startNode("a3", peerAddresses);
+        RecordingNode a1 = startUnlistedNode("a1");
+        peerAddresses.put(a1.nodeId, a3.peerAddress);
+
+        sendUntilReceived(a1, a2);
+
+        assertThat(a1.network.findDuplicateReporter()).isEmpty();
+    }
+
+    @Test
     void peerThatNeverMetTheSuccessorRefusesTheEarlierProcessOnceItHearsANodeThatDid() throws Exception {
         RecordingNode a3 = startNode("a3", peerAddresses);
         RecordingNode a2 = startNode("a2", peerAddresses);
