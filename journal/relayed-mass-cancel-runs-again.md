@@ -9,4 +9,6 @@ that it has yet to send, so those are withdrawn by name.
 
 A FIX gateway that restarts in between has stored no acceptance, and sends a [repeat without an age](mass-cancel-repeat-without-age.md).
 
+The simulator did not count a relayed acceptance as one, and so took the new ages for overstated deferrals in seeds 730,106, 730,113 and 730,252.
+
 **Test.** `CancelRelayTest.originalsOfARelayedMassCancelCarryItsAgeAndNameTheEarlierOrders`. **Cost.** Nothing.

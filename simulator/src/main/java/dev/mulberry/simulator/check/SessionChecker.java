@@ -245,6 +245,11 @@ public final class SessionChecker implements SessionListener {
     }
 
     @Override
+    public void onCancelRelayed(Request cancel, int site) {
+        checkers.getWithdrawalChecker().recordAcceptance(new RequestKey(accountId, cancel.requestId()));
+    }
+
+    @Override
     public void onMassCancelAccepted(Request request) {
         checkers.getWithdrawalChecker().recordAcceptance(new RequestKey(accountId, request.requestId()));
         getRequest(request.requestId()).markFinal(Reason.NONE);
