@@ -72,10 +72,16 @@ final class InstrumentLookups {
             if (message.isPossibleRepeat() && ORDER_TYPES.contains(type)) {
                 instruments = instruments.thenCompose(_ -> lookUpUnknownOrders(message, symbols));
             }
+            boolean dealer = venue.getLogon().role() == AccountRole.DEALER;
+            if (!dealer && type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
+                // With old details, its cancel could end an order whose replacement the venue then refuses.
+                instruments = instruments.thenCompose(
+                        _ -> lookUpAll(symbols, symbol -> requireDetails(venue, symbol, message)));
+            }
             CompletableFuture<Void> awaited = instruments.isDone() || CANCEL_TYPES.contains(type)
                     ? instruments
                     : makeAbandonable(instruments, message);
-            return takesSeveralRequests(type, venue)
+            return dealer && (type.equals(MsgType.QUOTE) || type.equals(MsgType.MASS_QUOTE))
                     ? awaited.thenCompose(_ -> makeOptional(lookUpAll(symbols, symbol -> lookUpDetails(venue, symbol))))
                     : awaited;
         });
@@ -105,6 +111,16 @@ final class InstrumentLookups {
                 context.eventLoop());
     }
 
+    /** Has {@code message} refused if the venue does not give the details of an existing instrument. */
+    private CompletableFuture<?> requireDetails(Session venue, String symbol, InboundMessage message) {
+        return lookUpDetails(venue, symbol).handle((_, failure) -> {
+            if (failure != null && RequestRefusal.fromFailure(failure).getReason() != Reason.UNKNOWN_INSTRUMENT) {
+                message.recordAbandonedLookup();
+            }
+            return true;
+        });
+    }
+
     private CompletableFuture<?> lookUpDetails(Session venue, String symbol) {
         CompletableFuture<?> lookup = pendingDetailsBySymbol.computeIfAbsent(
                 symbol,
@@ -112,12 +128,6 @@ final class InstrumentLookups {
                         .thenCompose(venue::getInstrumentDetails)
                         .thenAccept(context.instrumentChecks()::recordDetails));
         return lookup.whenComplete((_, _) -> pendingDetailsBySymbol.remove(symbol, lookup));
-    }
-
-    private static boolean takesSeveralRequests(String type, Session venue) {
-        return venue.getLogon().role() == AccountRole.DEALER
-                ? type.equals(MsgType.QUOTE) || type.equals(MsgType.MASS_QUOTE)
-                : type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST);
     }
 
     private static CompletableFuture<Void> lookUpAll(

@@ -57,6 +57,23 @@ class UnintendedTradesTest extends SharedVenueFixture {
     }
 
     @Test
+    void aReplaceWaitsForTheHaltStateOfAStalledNode() throws Exception {
+        trader.sendRequest("D", "11=buy|54=1|40=2|44=99|38=100|" + bond);
+        trader.expectMessage("150=0");
+        venue.getAdministration().haltTrading(getSymbol()).get();
+
+        venue.getCluster().applyFault(Fault.parse("pause", "a1", ""));
+        try {
+            trader.sendRequest("G", "11=replace|41=buy|54=1|40=2|44=99|38=200|" + bond);
+            Thread.sleep(900);
+        } finally {
+            venue.getCluster().applyFault(Fault.parse("resume", "a1", ""));
+        }
+
+        trader.expectMessage("35=9|11=replace|39=0");
+    }
+
+    @Test
     void aQuoteIsCheckedAgainstTheCurrentRules() throws Exception {
         dealer.sendMessage("S", "117=before|133=100.1|135=900|" + bond);
         dealer.expectMessage("117=before|297=5");
