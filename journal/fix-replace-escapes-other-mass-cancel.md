@@ -10,7 +10,8 @@ cut-off of the account's mass cancels, and rejects the order if that covers the 
 **Rejected.** The first review expected that only a replace inside the engine would do. The timestamp of the cancel needs no storage, but misses
 a mass cancel whose sweep had not reached the order yet. It is used only for orders that 0.5.0 stored.
 
-**Limit.** A shard keeps the cut-offs of 4,096 swept mass cancels of single instruments, and evicts them in turn. Those of all instruments stay.
+**Failed attempt.** The first version missed a mass cancel whose scope the shard had evicted. It now keeps 32,768 evicted cut-offs. If it drops one
+that is under 60 s old, it rejects the replacements of all older orders for that time.
 
 **Test.** `ConcurrentMassCancelTest`, and `ReplacementTest` in the engine.
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.request.MassCancels;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,23 +25,48 @@ class ReplacementTest extends ThreeSiteFixture {
     @ParameterizedTest
     @CsvSource({"0, -1, 4", "0, 7, 4", "1, -1, 4", "1, 7, 4", "0, -1, " + MassCancels.UNSOLICITED})
     void massCancelBetweenACancelAndItsReplacementRejectsTheReplacement(int site, int instrumentId, long massCancelId) {
-        long timestamp = placeAndCancelOrder();
+        long timestamp = placeAndCancelOrder(a);
 
         sendMassCancel(venue.getSite(site), massCancelId, instrumentId);
         a.restartFromSnapshot();
-        placeReplacement(timestamp);
+        placeReplacement(a, timestamp);
 
         assertThat(a.findAnswerTypes(REPLACEMENT_ID)).containsExactly(EventType.REJECTED);
         assertThat(a.findLastAnswer(REPLACEMENT_ID).getReason()).isEqualTo(Reason.TARGET_CLOSED);
     }
 
+    /** With this limit, a shard keeps 64 scopes and the cut-offs of 512 evicted ones. */
+    @ParameterizedTest
+    @CsvSource({
+        "300, true, 0, REJECTED",
+        "300, false, 0, ORDER_RESTING",
+        "2000, true, 0, REJECTED",
+        "2000, false, 61, ORDER_RESTING"
+    })
+    void massCancelCoversAReplacementAfterItsScopeIsEvicted(
+            int otherScopeCount, boolean covered, int delaySeconds, EventType expectedAnswer) {
+        TestSite site =
+                new TestSite(new EngineSettings(0, 1, 1 << 13, 1 << 20, 20_000_000_000L, /* maxLiveRows= */ 1024));
+        long timestamp = placeAndCancelOrder(site);
+
+        for (int index = covered ? 0 : 1; index <= otherScopeCount; index++) {
+            site.commit(site.commands.writeMassCancel(TRADER, 1_000_000L + index, INSTRUMENT + index));
+            site.nowNanos += TimeUnit.MILLISECONDS.toNanos(5);
+            site.runDueWork();
+        }
+        site.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
+        placeReplacement(site, timestamp);
+
+        assertThat(site.findAnswerTypes(REPLACEMENT_ID)).containsExactly(expectedAnswer);
+    }
+
     @Test
     void massCancelsThatSpareAnOrderSpareItsReplacement() {
         sendMassCancel(a, 1_000_000, Protocol.ALL_INSTRUMENTS);
-        long timestamp = placeAndCancelOrder();
+        long timestamp = placeAndCancelOrder(a);
 
         sendMassCancel(a, 1_000_001, INSTRUMENT + 1);
-        placeReplacement(timestamp);
+        placeReplacement(a, timestamp);
 
         assertThat(a.findAnswerTypes(REPLACEMENT_ID)).containsExactly(EventType.ORDER_RESTING);
     }
@@ -88,10 +115,10 @@ class ReplacementTest extends ThreeSiteFixture {
     }
 
     /** Returns the timestamp of the order's first report. */
-    private long placeAndCancelOrder() {
-        a.buy(ORIGINAL_ID, TimeInForce.DAY, 10);
-        a.cancel(TRADER, CANCEL_ID, ORIGINAL_ID);
-        return a.findAnswers(ORIGINAL_ID).getFirst().getTimestamp();
+    private static long placeAndCancelOrder(TestSite site) {
+        site.buy(ORIGINAL_ID, TimeInForce.DAY, 10);
+        site.cancel(TRADER, CANCEL_ID, ORIGINAL_ID);
+        return site.findAnswers(ORIGINAL_ID).getFirst().getTimestamp();
     }
 
     private void sendMassCancel(TestSite site, long requestId, int instrumentId) {
@@ -99,11 +126,11 @@ class ReplacementTest extends ThreeSiteFixture {
         venue.advancePastTimeouts();
     }
 
-    private void placeReplacement(long replacedTimestamp) {
-        int length =
-                a.commands.writeOrder(TRADER, REPLACEMENT_ID, INSTRUMENT, Side.BUY, TimeInForce.DAY, PRICE, 10, 0, 0);
-        a.commands.setReplacedTimestamp(replacedTimestamp);
-        a.commit(length);
+    private static void placeReplacement(TestSite site, long replacedTimestamp) {
+        int length = site.commands.writeOrder(
+                TRADER, REPLACEMENT_ID, INSTRUMENT, Side.BUY, TimeInForce.DAY, PRICE, 10, 0, 0);
+        site.commands.setReplacedTimestamp(replacedTimestamp);
+        site.commit(length);
     }
 
     private void offerAheadOfCompetitor(long price) {

@@ -249,6 +249,11 @@ public final class CancelScopes extends RequestRows {
         return insertRequest(accountId, 0, instrumentId);
     }
 
+    /** Returns the exclusive cut-off in the log of {@code site}, provisional or not. */
+    long getCutoff(int scope, int site) {
+        return Math.max(table.get(scope, CUTOFFS + site), table.get(scope, PROVISIONAL_CUTOFFS + site));
+    }
+
     boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
         return scope != NO_ROW
                 && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_CUTOFFS : CUTOFFS) + site)

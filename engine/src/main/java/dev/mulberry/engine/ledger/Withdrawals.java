@@ -23,6 +23,8 @@ public final class Withdrawals {
     private static final int LIVE_ROWS_PER_RETAINED_SCOPE = 512;
     private static final int MIN_RETAINED_SCOPES = 64;
     private static final int EVICTION_CANDIDATES_PER_INSERT = 8;
+    private static final int EVICTED_CUTOFFS_PER_SCOPE = 8;
+    private static final int EVICTED_CUTOFF_RULES_VERSION = 5;
 
     private final CancelScopes scopes;
     private final Postings postings;
@@ -30,6 +32,7 @@ public final class Withdrawals {
     private final int localSite;
     private final int retainedScopeCount;
     private final RowScan evictionScan;
+    private final EvictedCutoffs evictedCutoffs;
 
     /** The accounts that may have withdrawn rows. */
     private final IntMap unsweptAccounts;
@@ -43,6 +46,8 @@ public final class Withdrawals {
         this.controls = controls;
         localSite = settings.site();
         retainedScopeCount = Math.max(MIN_RETAINED_SCOPES, settings.maxLiveRows() / LIVE_ROWS_PER_RETAINED_SCOPE);
+        evictedCutoffs =
+                new EvictedCutoffs(store, Integer.highestOneBit(retainedScopeCount) * EVICTED_CUTOFFS_PER_SCOPE);
         evictionScan = new RowScan(store, "withdrawals.evictionScan", scopes);
         store.addMergedTable("withdrawals.postedTimestamps", postings.getTable(), Postings.POSTED_TIMESTAMP, 1);
         unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
@@ -71,9 +76,10 @@ public final class Withdrawals {
                 && (isExpiredByClose(timestamp) || findOrderScope(accountId, instrumentId, timestamp) != NO_ROW);
     }
 
-    /** Returns whether a mass cancel, swept or not, covers an order that this site accepted at {@code timestamp}. */
-    public boolean hasCoveredOrder(int accountId, int instrumentId, long timestamp) {
-        return searchScopes(accountId, instrumentId, localSite, timestamp, /* onlyIfAcceptedHere= */ false) != NO_ROW;
+    /** Returns whether a mass cancel, swept or not, may cover an order that this site accepted at {@code timestamp}. */
+    public boolean hasCoveredOrder(int accountId, int instrumentId, long timestamp, long wallNanos) {
+        return searchScopes(accountId, instrumentId, localSite, timestamp, /* onlyIfAcceptedHere= */ false) != NO_ROW
+                || evictedCutoffs.mayCoverOrder(accountId, instrumentId, timestamp, wallNanos);
     }
 
     /** Returns a scope of the posting's account that covers it, or {@code NO_ROW}. */
@@ -165,6 +171,10 @@ public final class Withdrawals {
                 && scopes.getInstrumentId(scope) != Protocol.ALL_INSTRUMENTS
                 && !isUnswept(scopes.getAccountId(scope))
                 && !scopes.awaitsAcknowledgement(scope)) {
+            if (controls.getRulesVersion() >= EVICTED_CUTOFF_RULES_VERSION) {
+                evictedCutoffs.addCutoff(
+                        scopes.getAccountId(scope), scopes.getInstrumentId(scope), scopes.getCutoff(scope, localSite));
+            }
             scopes.deleteRow(scope);
         }
     }

@@ -44,7 +44,11 @@ final class Replacements {
     boolean isWithdrawn(Request request) {
         return request.replacedTimestamp > 0
                 && state.withdrawals()
-                        .hasCoveredOrder(request.accountId, request.instrumentId, request.replacedTimestamp);
+                        .hasCoveredOrder(
+                                request.accountId,
+                                request.instrumentId,
+                                request.replacedTimestamp,
+                                state.clock().getWallNanos());
     }
 
     /** Call before {@code cancel} runs. */
