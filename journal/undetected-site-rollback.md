@@ -29,4 +29,4 @@ ways out are to stop a cut-off site from filling, or to need an operator after e
 **Tests.** `SiteRollbackScenarioTest`. `backupFromJustBeforeACutIsDetectedAlthoughNoLostEventReachedAnotherSite` is the second run, and is expected to fail.
 
 **Cost.** A start of a whole site takes about three more round trips, and needs the control leader of every site that is not retired. One setting per start, which release 0.5.0
-stores but does not report. About 2,600 events per idle day.
+stores but does not report. A few events per five idle minutes.

@@ -29,6 +29,7 @@ import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.engine.site.UnloggedHalts;
 import dev.mulberry.protocol.Protocol;
 import org.agrona.DirectBuffer;
 
@@ -117,8 +118,9 @@ final class ControlCommands {
             return;
         }
         if (log.canAppend()) {
-            log.append(log.beginEvent(halted ? EventType.TRADING_HALTED : EventType.TRADING_RESUMED)
-                    .set(EventField.INSTRUMENT_ID, instrumentId));
+            SiteEvents.logHalt(log, instrumentId, halted);
+        } else if (controls.getRulesVersion() >= UnloggedHalts.FIRST_RULES_VERSION) {
+            controls.getUnloggedHalts().addChange(instrumentId);
         }
         if (!halted) {
             lifecycle.restartScans();

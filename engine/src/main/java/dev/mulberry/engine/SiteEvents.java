@@ -6,22 +6,53 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.site.UnloggedHalts;
 
-/** Logs the events that this site owes its peers: acknowledgements, rollovers, and its votes to retire and admit. */
+/** Logs the events that this site owes its peers: acknowledgements, rollovers, its votes to retire and admit, and delayed halts. */
 final class SiteEvents {
     private final ShardState state;
     private final Membership membership;
+    private final UnloggedHalts unloggedHalts;
     private final EventLog log;
     private final int localSite;
 
     SiteEvents(ShardState state, EventLog log) {
         this.state = state;
         membership = state.membership();
+        unloggedHalts = state.controls().getUnloggedHalts();
         this.log = log;
         localSite = state.getLocalSite();
     }
 
+    static void logHalt(EventLog log, int instrumentId, boolean halted) {
+        log.append(log.beginEvent(halted ? EventType.TRADING_HALTED : EventType.TRADING_RESUMED)
+                .set(EventField.INSTRUMENT_ID, instrumentId));
+    }
+
     boolean hasDueEvent() {
+        return hasDuePeerEvent() || !unloggedHalts.isEmpty();
+    }
+
+    void logDueEvents() {
+        if (hasDuePeerEvent()) {
+            logDuePeerEvents();
+        }
+        if (!unloggedHalts.isEmpty()) {
+            logDelayedHalts();
+        }
+    }
+
+    /** Halts and resumes alternate, and the last one gave the current state. */
+    private void logDelayedHalts() {
+        for (int instrumentId : unloggedHalts.getInstrumentIds()) {
+            boolean halted = state.controls().hasOwnHalt(instrumentId);
+            for (int remainingCount = unloggedHalts.removeChanges(instrumentId); remainingCount > 0; remainingCount--) {
+                logHalt(log, instrumentId, halted == (remainingCount % 2 == 1));
+            }
+        }
+    }
+
+    private boolean hasDuePeerEvent() {
         return state.settings().siteCount() > 1
                 && (log.isAcknowledgementDue()
                         || state.reserves().isRolloverDue()
@@ -29,7 +60,7 @@ final class SiteEvents {
                         || isVoteDue(Sites.getSecondPeer(localSite)));
     }
 
-    void logDueEvents() {
+    private void logDuePeerEvents() {
         log.acknowledgeImports();
         if (state.reserves().isRolloverDue()) {
             log.append(log.beginEvent(EventType.ROLLOVER)

@@ -18,6 +18,7 @@ public final class Controls {
     private long version;
     private int venueHalted;
     private final IntMap haltedInstruments;
+    private final UnloggedHalts unloggedHalts;
     private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
@@ -31,6 +32,7 @@ public final class Controls {
         store.addScalar("controls.version", () -> version, value -> version = value);
         store.addScalar("controls.venueHalted", () -> venueHalted, value -> venueHalted = (int) value);
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
+        unloggedHalts = new UnloggedHalts(store);
         instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
@@ -64,10 +66,15 @@ public final class Controls {
         return venueHalted != 0 || haltedInstruments.get(instrumentId) != 0;
     }
 
+    /** Returns whether {@code instrumentId} or, for a negative id, the venue has a halt of its own. */
+    public boolean hasOwnHalt(int instrumentId) {
+        return (instrumentId < 0 ? venueHalted : haltedInstruments.get(instrumentId)) != 0;
+    }
+
     /** Sets the halt of one instrument or, for a negative id, of the venue. Returns whether it changed. */
     public boolean setHalted(int instrumentId, boolean halted) {
         int value = halted ? 1 : 0;
-        int oldValue = instrumentId < 0 ? venueHalted : haltedInstruments.get(instrumentId);
+        int oldValue = hasOwnHalt(instrumentId) ? 1 : 0;
         if (instrumentId < 0) {
             venueHalted = value;
         } else {
@@ -82,6 +89,10 @@ public final class Controls {
     /** Returns how many halts have ended under the rules that review a book before its first order after a resume. */
     public int getResumeCount() {
         return resumeCount;
+    }
+
+    public UnloggedHalts getUnloggedHalts() {
+        return unloggedHalts;
     }
 
     public int[] getHaltedInstrumentIds() {
