@@ -37,6 +37,7 @@ final class LeaderSession {
     private final ShardImporter importer;
     private final SiteMembership membership;
     private final IdleLogMarker idleMarker;
+    private final CommitMonitor commits;
     private long nextCheckNanos;
     private long intervalStartProposedBytes;
     private long checkProposedBytes;
@@ -62,6 +63,7 @@ final class LeaderSession {
             membership.proposeIncarnation();
         }
         idleMarker = new IdleLogMarker(shard, nowNanos);
+        commits = new CommitMonitor(shard, nowNanos);
         rollbackCheck = new RollbackCheck(shard, links);
         rollbackCheck.evaluateAnswers();
     }
@@ -159,6 +161,7 @@ final class LeaderSession {
         intervalStartProposedBytes = shard.getProposedBytes();
         ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
+        commits.checkProgress(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {
             if (!peer.link.isHeard(nowNanos)) {
@@ -230,6 +233,7 @@ final class LeaderSession {
         NodeContext node = shard.getNodeContext();
         int incarnation = SiteMembership.getAdmittedIncarnation(engine, site);
         boolean isRemote = site != node.getSite();
+        boolean canImport = !node.isShardImportPaused(shard.getShardId()) && !commits.isStalled();
         return new SiteProgress(
                 incarnation,
                 engine.isRetired(site, incarnation),
@@ -237,13 +241,11 @@ final class LeaderSession {
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
                         && node.getClockGuard().hasReference()
-                        && !node.isShardImportPaused(shard.getShardId()),
+                        && canImport,
                 engine.isReachable(site),
                 isRemote
                         ? getPeer(site).contact.isSilent(nowNanos)
-                        : !(rollbackCheck.hasPassed()
-                                && shard.canStamp()
-                                && !node.isShardImportPaused(shard.getShardId())),
+                        : !(rollbackCheck.hasPassed() && shard.canStamp() && canImport),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 

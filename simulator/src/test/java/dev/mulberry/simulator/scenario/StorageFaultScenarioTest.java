@@ -10,11 +10,28 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
 class StorageFaultScenarioTest extends Scenario {
+    @Test
+    void siteWhoseDisksAllHangCountsAsCutOff() {
+        startCluster();
+        SimulatedClient trader = connectTrader("a");
+        simulation.awaitOutcome(connectDealer("b")
+                .send(id -> Post.offer(id, getInstrument(), SimulatedClient.DEFAULT_PRICE, 900)
+                        .withSuspendAfterSilence(Duration.ofSeconds(2))));
+        runForMillis(300);
+        simulation.getNodes("b").forEach(SimulatedNode::hangDisk);
+        assertThat(buyLocally(trader, 1)).isEqualTo(1);
+        runForMillis(4000);
+
+        assertThat(buyLocally(trader, 1)).isZero();
+        assertThat(getEngine("a").isReachable(1)).isFalse();
+    }
+
     @Test
     void nodeWithAHungDiskIsNotReadyAndIsNamed() {
         startCluster();
