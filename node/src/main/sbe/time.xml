@@ -24,4 +24,8 @@
     <field name="referenceNanos" id="4" type="int64" description="0 if the node has no reference time"/>
     <field name="uncertaintyNanos" id="5" type="int64"/>
   </sbe:message>
+
+  <sbe:message name="ReachedSites" id="3" sinceVersion="2" description="From a node that is fit to lead to the others of its site">
+    <field name="siteMask" id="1" type="int32" description="A bit for each other site that answers the sender's probes"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -30,6 +30,7 @@ import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.node.shard.TradingCounters;
 import dev.mulberry.node.shipping.ShippingService;
 import dev.mulberry.node.shipping.SiteLinkTable;
+import dev.mulberry.node.time.SiteReachMonitor;
 import dev.mulberry.node.time.TimeService;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.wal.WriteAheadLog;
@@ -74,6 +75,9 @@ public final class Node {
         storage = new ReplicaStorage(fileSystem);
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
+        SiteReachMonitor siteReach = new SiteReachMonitor(context, controlContext);
+        controlLoop.addService(siteReach);
+        controlLoop.addProblemSource(siteReach::listProblems);
         DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(context, controlContext, fileSystem);
         controlLoop.addService(diskSpace);
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));

@@ -37,6 +37,7 @@ final class ChangeExchange {
     private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long LEADER_TIMEOUT_NANOS = 2 * ANNOUNCE_INTERVAL_NANOS;
     private static final long HEAD_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int BATCH_BYTES = 768 * 1024;
 
     /** What this node knows about one site's control group. */
@@ -59,6 +60,10 @@ final class ChangeExchange {
         int appliedSiteTransitionCount = -1;
 
         long nextFetchNanos;
+        long headReceivedNanos;
+
+        /** The time since which every head has had more changes than this node. */
+        long behindSinceNanos;
     }
 
     private final NodeContext node;
@@ -142,6 +147,17 @@ final class ChangeExchange {
         return upgradeRequired || state.isBlocked();
     }
 
+    List<String> listProblems(long nowNanos) {
+        return streamOtherActiveSites()
+                .filter(source -> nowNanos - source.headReceivedNanos < STALL_TIMEOUT_NANOS
+                        && source.headReceivedNanos - source.behindSinceNanos > STALL_TIMEOUT_NANOS)
+                .map(
+                        source -> "it has lacked operator changes of site "
+                                + NodeId.formatSiteName(NodeId.getSite(source.leaderId))
+                                + " for over 5 s, and imports no event that follows a missing halt, close or disable. Check the links between the sites' control leaders.")
+                .toList();
+    }
+
     /** Forgets progress that rested on proposals, which a change of leadership may have discarded. */
     void resetCursors() {
         for (Source source : sources) {
@@ -162,6 +178,11 @@ final class ChangeExchange {
             }
             source.head = new Prefix(head.count(), head.digest());
             source.headSiteTransitionCount = head.siteTransitionCount();
+            if (head.count() <= state.getLog().getHead().count()
+                    || nowNanos - source.headReceivedNanos > 2 * LEADER_TIMEOUT_NANOS) {
+                source.behindSinceNanos = nowNanos;
+            }
+            source.headReceivedNanos = nowNanos;
             if (state.getLog().startsWith(source.head)) {
                 source.appliedSiteTransitionCount = source.headSiteTransitionCount;
             }

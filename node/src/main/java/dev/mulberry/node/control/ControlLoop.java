@@ -78,6 +78,7 @@ public final class ControlLoop implements Loop {
                         scope == Scope.WRITER ? state.getData().getWriterSite() : node.getSite()));
         this.status = new StatusCommands(this, node, statuses);
         this.enforcement = new EnforcementSurvey(this, node, publisher);
+        status.addProblemSource(() -> exchange.listProblems(loop.getTimeSource().getMonotonicNanos()));
         status.addProblemSource(() -> exchange.isUpgradeRequired()
                 ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
                 : List.of());

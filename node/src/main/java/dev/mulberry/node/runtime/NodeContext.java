@@ -46,6 +46,7 @@ public final class NodeContext {
     private volatile boolean draining;
     private volatile Set<Integer> outOfServiceNodeIds = Set.of();
     private volatile boolean warmingUp;
+    private volatile boolean missingSiteLinks;
     private volatile boolean certificateExpired;
     private volatile boolean shuttingDown;
     private volatile Supplier<String> otherSiteAddresses = () -> "";
@@ -240,6 +241,20 @@ public final class NodeContext {
 
     public void setCertificateExpired(boolean certificateExpired) {
         this.certificateExpired = certificateExpired;
+    }
+
+    /** Returns whether this node's code, disk space and clock are fit for leading. */
+    public boolean isHealthy() {
+        return !warmingUp && !diskNearlyFull && clockGuard.mayStamp();
+    }
+
+    /** Returns whether another node of this site has for some time reached more of the other sites. */
+    public boolean isMissingSiteLinks() {
+        return missingSiteLinks;
+    }
+
+    public void setMissingSiteLinks(boolean missingSiteLinks) {
+        this.missingSiteLinks = missingSiteLinks;
     }
 
     /** Returns whether a shard that this node leads has recently been importing another site's backlog. */

@@ -8,6 +8,8 @@ import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.control.ClusterStatus;
+import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
@@ -65,6 +67,11 @@ abstract class Scenario {
 
     final String runCommand(String site, String command, String... arguments) {
         return simulation.awaitResult(simulation.getOperator(site).runCommand(command, arguments));
+    }
+
+    final List<String> listProblems() {
+        return ControlJson.decodeValue(runCommand("a", "status"), ClusterStatus.class)
+                .problems();
     }
 
     final SimulatedClient connectDealer(String site) {

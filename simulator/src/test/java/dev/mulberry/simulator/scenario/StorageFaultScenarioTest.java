@@ -3,8 +3,6 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Post;
-import dev.mulberry.node.control.ClusterStatus;
-import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -160,10 +158,5 @@ class StorageFaultScenarioTest extends Scenario {
 
     private static List<String> listSegments(SimulatedNode node) {
         return node.getDisk().listPaths("history/0-0/0");
-    }
-
-    private List<String> listProblems() {
-        return ControlJson.decodeValue(runCommand("a", "status"), ClusterStatus.class)
-                .problems();
     }
 }
