@@ -25,6 +25,9 @@ final class ContactMonitor {
     private final LongAdder fenceVoteCounter;
     private long activeNanos;
 
+    /** Until then, what the site lacks is too new to be a backlog, however long this log was idle before it. */
+    private long caughtUpExpiryNanos;
+
     ContactMonitor(Shard shard, SiteLinkPair links, int site, long nowNanos) {
         this.shard = shard;
         this.site = site;
@@ -32,6 +35,7 @@ final class ContactMonitor {
         thirdSite = links.getThirdSiteLink(site);
         fenceVoteCounter = shard.getNodeContext().getCounters().getCounter("shipping_fence_votes");
         activeNanos = nowNanos;
+        caughtUpExpiryNanos = nowNanos;
         shard.setSilenceSource(site, this::measureSilenceNanos);
     }
 
@@ -53,14 +57,19 @@ final class ContactMonitor {
     void proposeChanges(long nowNanos) {
         proposeSuspensionScan(nowNanos);
         SiteLinkStatus.Route route = getRoute(nowNanos);
+        SiteLink firstHop = route == SiteLinkStatus.Route.DIRECT ? direct : thirdSite;
+        if (route != SiteLinkStatus.Route.NONE
+                && !firstHop.isBehind(shard.getEngine(), shard.getNodeContext().getSite())) {
+            caughtUpExpiryNanos = nowNanos + LogProgress.BACKLOG_AGE_NANOS / 2;
+        }
         if (route == SiteLinkStatus.Route.DIRECT && !direct.getView(site).silent()) {
             activeNanos = nowNanos - direct.getSilenceNanos(nowNanos);
-            reportRoute(direct, direct.getRoundTripNanos());
+            reportRoute(direct, direct.getRoundTripNanos(), nowNanos);
         } else if (route == SiteLinkStatus.Route.RELAYED
                 && !thirdSite.getView(site).silent()) {
             // The third site vouches only for a contact within its timeout.
             activeNanos = Math.max(activeNanos, nowNanos - SiteLink.CONTACT_TIMEOUT_NANOS);
-            reportRoute(thirdSite, 2 * thirdSite.getRoundTripNanos());
+            reportRoute(thirdSite, 2 * thirdSite.getRoundTripNanos(), nowNanos);
         } else {
             reportSilence(nowNanos);
         }
@@ -81,7 +90,7 @@ final class ContactMonitor {
     }
 
     /** A site that returns is reachable only once the backlogs are gone, since a quota request would wait behind them. */
-    private void reportRoute(SiteLink firstHop, long roundTripNanos) {
+    private void reportRoute(SiteLink firstHop, long roundTripNanos, long nowNanos) {
 
         ShardEngine engine = shard.getEngine();
         boolean hasChanged;
@@ -90,7 +99,7 @@ final class ContactMonitor {
             hasChanged = changeNanos > Math.max(roundTripNanos / 4, MIN_ROUND_TRIP_CHANGE_NANOS);
         } else {
             hasChanged = firstHop.getView(site).reachable()
-                    && !firstHop.isBehind(engine, shard.getNodeContext().getSite())
+                    && nowNanos < caughtUpExpiryNanos
                     && !LogProgress.isBacklog(
                             engine.getLastTimestamp(site),
                             firstHop.getView(site).log().committedTimestamp());

@@ -20,7 +20,7 @@ record LogProgress(
         long limitIndex,
         boolean diverged) {
     /** Exceeds the 600 ms by which a log's timestamps can jump when its site imports from a faster clock. */
-    private static final long BACKLOG_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long BACKLOG_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Returns whether a position is in the <em>backlog</em> of a log: well before the log's newest event. */
     static boolean isBacklog(long timestamp, long newestTimestamp) {
