@@ -258,6 +258,8 @@ public final class ControlLoop implements Loop {
         followControlGroup();
 
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
+        // Before the shards see a retire order, so that they close the site's logs under these rules.
+        node.raiseSiteRulesVersion(state.getMinRulesVersion());
         boolean idle = !group.hasUnappliedChanges();
         deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));

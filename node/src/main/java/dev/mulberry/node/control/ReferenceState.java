@@ -14,6 +14,7 @@ import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
@@ -61,6 +62,7 @@ final class ReferenceState {
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
+    private int minRulesVersion;
 
     ReferenceState(ReferenceData initialData) {
         this.data = initialData;
@@ -96,6 +98,11 @@ final class ReferenceState {
     /** Returns whether the site's log holds a change of a newer release. Nothing after it can be applied. */
     boolean isBlocked() {
         return blocked;
+    }
+
+    /** Returns the rules version that a retire order proves both survivors to apply, or 0. */
+    int getMinRulesVersion() {
+        return minRulesVersion;
     }
 
     boolean isActive(int site, long installationId) {
@@ -202,7 +209,10 @@ final class ReferenceState {
                         message.decode(new CompleteInstallationDecoder()).installationId() == getOwnInstallationId();
             case CompleteCommandDecoder.TEMPLATE_ID ->
                 closes.onCommandCompleted(change.getAttribution().site());
-            case SetSiteStateDecoder.TEMPLATE_ID -> advanceSiteState(message.decode(new SetSiteStateDecoder()));
+            case SetSiteStateDecoder.TEMPLATE_ID ->
+                advanceSiteState(
+                        message.decode(new SetSiteStateDecoder()),
+                        change.getAttribution().site());
             default ->
                 throw new IllegalStateException(
                         "control change " + change.getId() + " has unknown templateId " + message.getTemplateId());
@@ -241,11 +251,14 @@ final class ReferenceState {
         };
     }
 
-    private void advanceSiteState(SetSiteStateDecoder order) {
+    private void advanceSiteState(SetSiteStateDecoder order, int orderingSite) {
         int site = order.site();
         SiteState state = new SiteState(order.incarnation(), order.retired() != 0);
         if (state.countTransitions() > data.getSiteState(site).countTransitions()) {
             data = data.withSiteState(site, state);
+        }
+        if (state.retired() && ProvisionalRetirements.isProvisional(data, orderingSite, site)) {
+            minRulesVersion = ProvisionalRetirements.FIRST_RULES_VERSION;
         }
         order.retiredInstallations().forEach(row -> retiredInstallationIds.add(row.installationId()));
         if (retiredInstallationIds.contains(getOwnInstallationId())) {

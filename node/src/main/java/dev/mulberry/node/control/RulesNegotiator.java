@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
- * Other nodes adopt that decision, and each records it on its disk.
+ * A retire order can start it too. Other nodes adopt that decision, and each records it on its disk.
  *
  * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins with the
  * newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
@@ -47,6 +47,7 @@ public final class RulesNegotiator implements PeriodicService {
 
     private volatile boolean bootstrapUndecided;
     private long nextSurveyNanos;
+    private int storedVersion;
 
     /** Reads the data directory, which blocks, and registers the commands. The caller adds this service to {@code control}. */
     public RulesNegotiator(NodeContext node, LoopContext loop, ControlLoop control, FileSystem fileSystem)
@@ -57,6 +58,7 @@ public final class RulesNegotiator implements PeriodicService {
         this.fileSystem = fileSystem;
         int recordedVersion = RulesVersionFile.loadVersion(fileSystem);
         node.raiseSiteRulesVersion(recordedVersion);
+        storedVersion = node.getSiteRulesVersion();
         bootstrapUndecided = recordedVersion == RulesVersionFile.BOOTSTRAPPED;
         control.registerCommand(
                 NEW_CLUSTER_COMMAND,
@@ -76,6 +78,7 @@ public final class RulesNegotiator implements PeriodicService {
 
     @Override
     public long poll() {
+        raiseVersion(node.getSiteRulesVersion());
         if (node.getSiteRulesVersion() == MAX_RULES_VERSION) {
             return NO_DEADLINE;
         }
@@ -141,7 +144,8 @@ public final class RulesNegotiator implements PeriodicService {
     }
 
     private void raiseVersion(int rulesVersion) {
-        if (rulesVersion > node.getSiteRulesVersion() && rulesVersion <= MAX_RULES_VERSION) {
+        if (rulesVersion > storedVersion && rulesVersion <= MAX_RULES_VERSION) {
+            storedVersion = rulesVersion;
             node.raiseSiteRulesVersion(rulesVersion);
             bootstrapUndecided = false;
             loop.getBackgroundExecutor()

@@ -7,6 +7,9 @@ import dev.mulberry.node.runtime.NodeId;
  * the ordering site meanwhile, so nothing that they can see may depend on the order.
  */
 public final class ProvisionalRetirements {
+    /** The rules version of the first release that gives such orders or consents to them. */
+    public static final int FIRST_RULES_VERSION = 5;
+
     private ProvisionalRetirements() {}
 
     public static String getKey(int orderingSite, int target) {

@@ -4,13 +4,17 @@ import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RulesUpgradeScenarioTest extends Scenario {
     @Test
@@ -46,6 +50,22 @@ class RulesUpgradeScenarioTest extends Scenario {
         runForMillis(2_500);
 
         assertRulesVersion(MAX_RULES_VERSION, "a", "b");
+    }
+
+    /** A survivor's node that is down answers no survey either. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c1", "b3"})
+    void upgradedSurvivorsRetireASiteUnderTheNewRules(String silentNodeName) {
+        startUpgradeExceptOn(silentNodeName);
+        destroySite("c");
+        var _ = simulation.getOperator("a").retireSite("c");
+
+        for (String site : List.of("b", "a")) {
+            simulation.runUntil(
+                    "site " + site + " votes",
+                    () -> !listEvents(site, EventType.SITE_RETIRED).isEmpty());
+            assertRulesVersion(MAX_RULES_VERSION, site);
+        }
     }
 
     @Test
