@@ -26,10 +26,10 @@ public interface FileSystem {
     /** Returns the sorted names of the regular files in {@code directory}, or none if it does not exist. */
     List<String> listFiles(String directory) throws IOException;
 
-    /** Durably moves {@code source} over {@code target}. Within one directory the replacement is atomic. */
+    /** Durably moves {@code source} over {@code target}. The replacement is atomic, but between directories a failure can leave both files. */
     void move(String source, String target) throws IOException;
 
-    /** Like {@link #move}, but returns false and changes nothing if {@code target} exists, even if another process is creating it. */
+    /** Like {@link #move}, but returns false and changes nothing if {@code target} exists, or if another process creates it first. */
     boolean moveIfAbsent(String source, String target) throws IOException;
 
     /**

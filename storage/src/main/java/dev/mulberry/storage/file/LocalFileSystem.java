@@ -2,20 +2,17 @@ package dev.mulberry.storage.file;
 
 import static dev.mulberry.storage.file.DurableFiles.getDirectory;
 import static dev.mulberry.storage.file.DurableFiles.syncDirectoryEntry;
-import static dev.mulberry.storage.file.DurableFiles.syncPath;
 
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
@@ -28,10 +25,16 @@ public final class LocalFileSystem implements FileSystem {
     static final int BLOCK_BYTES = 4096;
 
     private final Path root;
+    private final FileOperations operations;
     private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
 
     /** Uses {@code root} as the data directory, creating it if necessary. */
     public LocalFileSystem(Path root) throws IOException {
+        this(root, new FileOperations());
+    }
+
+    LocalFileSystem(Path root, FileOperations operations) throws IOException {
+        this.operations = operations;
         this.root = root.toAbsolutePath();
         DurableFiles.createDirectories(this.root);
     }
@@ -71,42 +74,30 @@ public final class LocalFileSystem implements FileSystem {
         Path targetFile = root.resolve(target);
         createDirectory(getDirectory(targetFile));
         try {
-            Files.move(sourceFile, targetFile, StandardCopyOption.ATOMIC_MOVE);
+            operations.renameFile(sourceFile, targetFile);
         } catch (AtomicMoveNotSupportedException e) {
-            // The target is on another volume, so the copy must be durable before the source is deleted.
-            // It is written in place, because unlinking it would free a name that moveIfAbsent has reserved.
-            try (InputStream input = Files.newInputStream(sourceFile);
-                    OutputStream output = Files.newOutputStream(targetFile)) {
-                input.transferTo(output);
+            try (TemporaryCopy copy = new TemporaryCopy(getDirectory(targetFile))) {
+                operations.renameFile(copy.copyFile(sourceFile, operations), targetFile);
             }
-            syncPath(targetFile);
         }
-        syncDirectoryEntry(targetFile);
-        if (!getDirectory(sourceFile).equals(getDirectory(targetFile))) {
-            Files.deleteIfExists(sourceFile);
-            syncDirectoryEntry(sourceFile);
-        }
+        finishMove(sourceFile, targetFile);
     }
 
     @Override
     public boolean moveIfAbsent(String source, String target) throws IOException {
+        Path sourceFile = root.resolve(source);
         Path targetFile = root.resolve(target);
         createDirectory(getDirectory(targetFile));
-        try {
-            Files.createFile(targetFile);
-        } catch (FileAlreadyExistsException e) {
+        if (exists(target)) {
             return false;
         }
         try {
-            move(source, target);
-            return true;
-        } catch (IOException e) {
-            // Another process may rely on a complete copy. An incomplete one would only take up space.
-            if (exists(source) && Files.size(targetFile) < Files.size(root.resolve(source))) {
-                Files.delete(targetFile);
-            }
-            throw e;
+            linkOrCopyFile(sourceFile, targetFile);
+        } catch (FileAlreadyExistsException e) {
+            return false;
         }
+        finishMove(sourceFile, targetFile);
+        return true;
     }
 
     @Override
@@ -135,6 +126,44 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public int getBlockBytes() {
         return BLOCK_BYTES;
+    }
+
+    /**
+     * Creates {@code target} with the complete and durable contents of {@code source}. A volume without hard links has no atomic
+     * check of the name, so there one of two simultaneous copies can replace the other.
+     *
+     * @throws FileAlreadyExistsException if {@code target} exists
+     */
+    private void linkOrCopyFile(Path source, Path target) throws IOException {
+        if (tryLinkFile(source, target)) {
+            return;
+        }
+        try (TemporaryCopy copy = new TemporaryCopy(getDirectory(target))) {
+            Path copyFile = copy.copyFile(source, operations);
+            if (!tryLinkFile(copyFile, target)) {
+                Files.move(copyFile, target);
+            }
+        }
+    }
+
+    /** Returns false if the link is refused, as between two volumes or on a volume without hard links. */
+    private boolean tryLinkFile(Path source, Path target) throws IOException {
+        try {
+            operations.linkFile(source, target);
+            return true;
+        } catch (FileAlreadyExistsException e) {
+            throw e;
+        } catch (FileSystemException e) {
+            return false;
+        }
+    }
+
+    private void finishMove(Path source, Path target) throws IOException {
+        operations.syncPath(getDirectory(target));
+        if (!getDirectory(source).equals(getDirectory(target))) {
+            Files.deleteIfExists(source);
+            operations.syncPath(getDirectory(source));
+        }
     }
 
     /**

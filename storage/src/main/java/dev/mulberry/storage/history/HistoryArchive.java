@@ -118,31 +118,26 @@ public final class HistoryArchive {
         }
     }
 
-    /** Replaces no file: one of the same name may be another node's, and either of the two may be damaged. */
+    /** Replaces no different file: one of the same name may be another node's, and either of the two may be damaged. */
     private void archiveFile(String source, String target) throws IOException {
         String path = target;
         for (int copyNumber = 1; !fileSystem.moveIfAbsent(source, path); copyNumber++) {
-            if (syncIfEqual(source, path)) {
-                fileSystem.delete(source);
+            if (hasEqualContents(source, path)) {
+                // The file or its name may exist only in the page cache. After a failed sync, a second one would not
+                // write it.
+                fileSystem.move(source, path);
                 return;
             }
             path = target + ".~" + copyNumber + "~";
         }
     }
 
-    /** Returns whether {@code target} has the contents of {@code source}, and if so makes it durable. */
-    private boolean syncIfEqual(String source, String target) throws IOException {
+    private boolean hasEqualContents(String source, String target) throws IOException {
         byte[] contents = readFile(source);
         try {
-            if (!Arrays.equals(contents, readFile(target))) {
-                return false;
-            }
-            try (StorageFile file = fileSystem.open(target, OpenMode.PACED)) {
-                file.sync();
-            }
-            return true;
+            return Arrays.equals(contents, readFile(target));
         } catch (IOException e) {
-            LOGGER.warn("cannot compare or sync {}, so this node's copy gets another name: {}", target, e.toString());
+            LOGGER.warn("cannot read {}, so this node's copy gets another name: {}", target, e.toString());
             return false;
         }
     }
