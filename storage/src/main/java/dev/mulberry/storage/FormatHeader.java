@@ -83,10 +83,15 @@ public record FormatHeader(String name, int magic, int version, int fieldBytes) 
         return fields;
     }
 
-    /** Returns the fields of a file that consists of this header, as {@link #readFields} does. */
+    /**
+     * Returns the fields of a file that consists of this header, as {@link #readFields} does. A read error is not reported as
+     * damage, because no peer has a copy of such a file and the error may be transient.
+     */
     public ByteBuffer readFile(FileSystem fileSystem, String path) throws IOException {
         try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
             return readFields(file, 0);
+        } catch (CorruptDataException e) {
+            throw e.getCause() == null ? e : new IOException(path + ": " + e.getMessage(), e);
         }
     }
 

@@ -69,14 +69,8 @@ final class BlockCursor implements Closeable {
     }
 
     /** A sector that the disk cannot read is damage like any other, because peers hold its events. */
-    private byte[] readBytes(int offset, int length) throws CorruptDataException {
-        try {
-            return file.readExactly(fileOffset + offset, length);
-        } catch (CorruptDataException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new CorruptDataException("history block after " + position + " is unreadable", e);
-        }
+    private byte[] readBytes(int offset, int length) throws IOException {
+        return file.readExactly(fileOffset + offset, length);
     }
 
     private byte[] readBody(BlockHeader header) throws IOException {

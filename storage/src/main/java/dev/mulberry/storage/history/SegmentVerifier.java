@@ -17,8 +17,6 @@ final class SegmentVerifier {
         }
     }
 
-    private static final int SECTOR_BYTES = 512;
-
     private final SegmentDirectory directory;
     private final EventPacker packer;
     private final HistoryEvent event = new HistoryEvent();
@@ -88,7 +86,8 @@ final class SegmentVerifier {
     /** Returns a new segment that starts at the first intact block after {@code prefix}, or null if none starts by {@code lastIndex}. */
     private @Nullable Segment copyIntactSuffix(Segment segment, Prefix prefix, long lastIndex) throws IOException {
         try (StorageFile file = directory.openSegment(segment)) {
-            byte[] bytes = readReadableSectors(file);
+            // A block with an unreadable sector fails its checksum.
+            byte[] bytes = file.readReadableSectors(Math.toIntExact(file.getSizeBytes()), _ -> {});
             // A damaged header does not say where its block ends, so every offset is tried.
             for (int offset = (int) prefix.fileBytes; offset < bytes.length; offset++) {
                 BlockHeader header = BlockHeader.decode(bytes, offset);
@@ -105,19 +104,6 @@ final class SegmentVerifier {
             }
             return null;
         }
-    }
-
-    /** Returns the contents of {@code file}, with zeros for each sector that the disk cannot read. */
-    private static byte[] readReadableSectors(StorageFile file) throws IOException {
-        byte[] bytes = new byte[Math.toIntExact(file.getSizeBytes())];
-        for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
-            try {
-                file.read(offset, bytes, offset, Math.min(SECTOR_BYTES, bytes.length - offset));
-            } catch (IOException _) {
-                // The block that holds this sector then fails its checksum.
-            }
-        }
-        return bytes;
     }
 
     /** Returns the segment that would start with the cursor's block, or null if that block is damaged. */

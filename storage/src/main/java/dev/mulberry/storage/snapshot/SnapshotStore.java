@@ -13,7 +13,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,7 @@ public final class SnapshotStore {
     private static final String PARTIAL_SUFFIX = ".partial";
     private static final String INCOMING_SUFFIX = ".incoming";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9]+\\.(snapshot|partial|incoming)");
+    private static final int CHECKSUM_READ_BYTES = 64 * 1024;
 
     /** Produces a snapshot's contents. The stream is buffered. */
     @FunctionalInterface
@@ -132,8 +132,10 @@ public final class SnapshotStore {
         try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
             SnapshotTrailer trailer = SnapshotTrailer.readFrom(file);
             CRC32C checksum = new CRC32C();
-            new CheckedInputStream(new ContentInputStream(file, trailer.contentBytes()), checksum)
-                    .transferTo(OutputStream.nullOutputStream());
+            for (long position = 0; position < trailer.contentBytes(); position += CHECKSUM_READ_BYTES) {
+                checksum.update(file.readExactly(
+                        position, (int) Math.min(CHECKSUM_READ_BYTES, trailer.contentBytes() - position)));
+            }
             if ((int) checksum.getValue() != trailer.contentChecksum()) {
                 throw new CorruptDataException(path + " does not match its checksum");
             }

@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
  * possible loss of the log's end. Damage is recorded in the {@link PoolManifest} before any file is removed.
  *
+ * <p>A sector that the disk cannot read counts as zeros, and as damage wherever it may hide a batch.
+ *
  * <p>A file belongs to the log only if both its name and its contents say so. Any other file is left as it is.
  */
 final class LogReplay {
@@ -33,6 +37,14 @@ final class LogReplay {
 
     /** A file and the newest intact header found in it. */
     private record Segment(String path, BatchHeader header) {}
+
+    /** The start of a file, with zeros for the sectors at {@code unreadableOffsets}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Contents(byte[] bytes, NavigableSet<Integer> unreadableOffsets) {
+        boolean hasReadError(int offset, int length) {
+            return !unreadableOffsets.subSet(offset, offset + length).isEmpty();
+        }
+    }
 
     /** Where writing resumes. */
     record Result(long firstLiveSegmentNumber, long lastSegmentNumber, long nextBatchNumber, boolean isDamaged) {}
@@ -101,11 +113,13 @@ final class LogReplay {
     }
 
     private void identifyFile(String path) throws IOException {
-        byte[] start = readFile(path, UNUSED_CHECK_BYTES);
+        Contents contents = readFile(path, UNUSED_CHECK_BYTES);
+        isDamaged |= contents.hasReadError(0, BatchHeader.SIZE_BYTES);
+        byte[] start = contents.bytes;
         int nonZeroOffset = Arrays.mismatch(start, new byte[start.length]);
         BatchHeader header = BatchHeader.decode(start, 0, start.length);
         if (header == null && nonZeroOffset >= 0) {
-            header = findNewestHeader(readFile(path, Integer.MAX_VALUE), 0);
+            header = findNewestHeader(readFile(path, Integer.MAX_VALUE).bytes, 0);
         }
         if (header == null && (nonZeroOffset < 0 ? start.length : nonZeroOffset) >= BatchHeader.SIZE_BYTES) {
             files.addExistingFile(path, SegmentFiles.UNUSED);
@@ -136,7 +150,8 @@ final class LogReplay {
     }
 
     /** Returns whether the segment continues the log with at least one batch. */
-    private boolean replaySegment(long segmentNumber, byte[] bytes) throws IOException {
+    private boolean replaySegment(long segmentNumber, Contents contents) throws IOException {
+        byte[] bytes = contents.bytes;
         int offset = 0;
         int previousChecksum = 0;
         BatchHeader header = BatchHeader.decode(bytes, offset, bytes.length);
@@ -154,7 +169,9 @@ final class LogReplay {
         Segment successor = segments.get(segmentNumber + 1);
         if (successor == null || successor.header.batchNumber() != nextBatchNumber) {
             BatchHeader later = findNewestHeader(bytes, offset + fileSystem.getBlockBytes());
-            isDamaged |= successor != null || (later != null && later.segmentNumber() == segmentNumber);
+            isDamaged |= successor != null
+                    || (later != null && later.segmentNumber() == segmentNumber)
+                    || contents.hasReadError(offset, header == null ? BatchHeader.SIZE_BYTES : header.paddedBytes());
         }
         return offset > 0;
     }
@@ -180,9 +197,19 @@ final class LogReplay {
         return newest;
     }
 
-    private byte[] readFile(String path, int maxBytes) throws IOException {
+    private Contents readFile(String path, int maxBytes) throws IOException {
         try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
-            return file.readExactly(0, (int) Math.min(maxBytes, file.getSizeBytes()));
+            NavigableSet<Integer> unreadableOffsets = new TreeSet<>();
+            byte[] bytes =
+                    file.readReadableSectors((int) Math.min(maxBytes, file.getSizeBytes()), unreadableOffsets::add);
+            if (!unreadableOffsets.isEmpty()) {
+                LOGGER.warn(
+                        "cannot read {} sectors of {}, the first at offset {}; check the disk",
+                        unreadableOffsets.size(),
+                        path,
+                        unreadableOffsets.first());
+            }
+            return new Contents(bytes, unreadableOffsets);
         }
     }
 }
