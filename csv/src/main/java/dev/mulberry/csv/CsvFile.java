@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * Streams the data rows of a CSV file.
  *
- * <p>The header is the first row that names every required column, and it determines the field separator. Rows above
+ * <p>The header is the first row that names every required column, and it determines the field separator. Titles above
  * it, empty rows, code fences, rules, repeated headers, column order, letter case and a byte order mark make no difference.
  */
 public final class CsvFile {
@@ -31,6 +32,10 @@ public final class CsvFile {
     private static final Predicate<String> IS_FORMATTING_FIELD = Pattern.compile(
                     "|(```|~~~).*|[-=+: ]{3,}|\\(\\d+ rows?( affected)?\\)")
             .asMatchPredicate();
+
+    /** Finds a word in lower case, which a title has and an identifier seldom does. */
+    private static final Predicate<String> HAS_LOWER_CASE_WORD =
+            Pattern.compile("\\p{Ll}{3}").asPredicate();
 
     /** The normalized column names in file order, and where they were found. */
     record Header(char separator, long lineNumber, List<String> columns, List<String> ignoredColumns) {}
@@ -71,44 +76,60 @@ public final class CsvFile {
                 header,
                 Stream.concat(requiredColumns.stream(), optionalColumns.stream().map(CsvFile::normalizeColumn))
                         .toList());
+        AtomicBoolean hasLowerCaseKeys = new AtomicBoolean();
         readRecords(file, header, row -> {
             row.requireNamedValues();
             row.requireUnsplitNumbers();
             handler.accept(row);
+            if (requiredColumns.size() == 1 && HAS_LOWER_CASE_WORD.test(row.getText(requiredColumns.getFirst()))) {
+                hasLowerCaseKeys.set(true);
+            }
             return true;
         });
-        requireNoDataAboveHeader(file, header, handler);
+        requireNoDataAboveHeader(file, header, hasLowerCaseKeys.get(), handler);
     }
 
-    /** Sorting can move the header down. A row with one value cannot be told from a title. */
-    private static void requireNoDataAboveHeader(Path file, Header header, Consumer<CsvRow> handler)
-            throws IOException {
+    /** Sorting can move the header down, but leaves no empty row between it and the data above it. */
+    private static void requireNoDataAboveHeader(
+            Path file, Header header, boolean hasLowerCaseKeys, Consumer<CsvRow> handler) throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
-            for (CsvRecord record : reader) {
-                if (record.getStartingLineNumber() >= header.lineNumber()) {
-                    return;
-                }
-                if (!isFormatting(record, header) && isDataRow(record, header, handler)) {
+            List<CsvRecord> records = reader.stream()
+                    .takeWhile(record -> record.getStartingLineNumber() < header.lineNumber())
+                    .filter(record -> !isFormatting(record, header))
+                    .toList();
+            for (int index = 0; index < records.size(); index++) {
+                CsvRecord record = records.get(index);
+                List<String> values = listValues(record, header);
+                boolean adjoinsHeader = record.getStartingLineNumber() + records.size() - index == header.lineNumber();
+                boolean mayBeData = values.size() > 1
+                        || (values.size() == 1 && adjoinsHeader && !isTitle(values.getFirst(), hasLowerCaseKeys));
+                if (mayBeData && isAccepted(record, header, handler)) {
                     throw new IllegalArgumentException(formatError(
                             file,
                             record.getStartingLineNumber(),
-                            "this row reads as data, but is above the header in line " + header.lineNumber()));
+                            "this row reads as data, but is above the header in line " + header.lineNumber()
+                                    + "; move the header to the top, or delete the row if it is a title"));
                 }
             }
         }
     }
 
-    private static boolean isDataRow(CsvRecord record, Header header, Consumer<CsvRow> handler) {
+    private static List<String> listValues(CsvRecord record, Header header) {
+        return record.getFields().stream()
+                .limit(header.columns().size())
+                .map(CsvRow::stripField)
+                .filter(field -> !field.isEmpty())
+                .toList();
+    }
+
+    /** Returns whether {@code value} is Excel's separator hint, or text that is unlike the keys of the data rows. */
+    private static boolean isTitle(String value, boolean hasLowerCaseKeys) {
+        return value.startsWith("sep=") || (!hasLowerCaseKeys && HAS_LOWER_CASE_WORD.test(value));
+    }
+
+    private static boolean isAccepted(CsvRecord record, Header header, Consumer<CsvRow> handler) {
         try {
-            if (record.getFields().stream()
-                            .limit(header.columns().size())
-                            .filter(field -> !CsvRow.stripField(field).isEmpty())
-                            .count()
-                    < 2) {
-                return false;
-            }
-            CsvRow row = new CsvRow(header, record.getStartingLineNumber(), record.getFields());
-            handler.accept(row);
+            handler.accept(new CsvRow(header, record.getStartingLineNumber(), record.getFields()));
             return true;
         } catch (IllegalArgumentException e) {
             return false;

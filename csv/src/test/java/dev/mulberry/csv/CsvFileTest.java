@@ -87,6 +87,40 @@ class CsvFileTest {
                 .withMessageContaining("line 1: this row reads as data");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "AAPL\nGILT5Y\nsymbol\nUST10Y",
+                "AAPL\nsymbol\nUST10Y",
+                "AAPL,\nsymbol,note\nUST10Y,x",
+                "Apple\nSymbol\nTesla",
+                "bund\nsymbol\nust10y"
+            })
+    void refusesARowOfOneValueAboveTheHeader(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readSymbols(text))
+                .withMessageContaining("line 1: this row reads as data");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Instruments\nTable 1,\n", "sep=,\n", "BONDS\n\n", "BONDS,\nQ1 2027,\n,\n", "BONDS\n=====\n"})
+    void skipsATitleThatIsAValidValue(String title) throws IOException {
+        assertThat(readSymbols(title + "symbol,note\nUST10Y,benchmark")).containsExactly("UST10Y");
+    }
+
+    @Test
+    void skipsASeparatorHintAboveLowerCaseValues() throws IOException {
+        assertThat(readSymbols("sep=,\nsymbol,note\nbund,x")).containsExactly("bund");
+    }
+
+    private List<String> readSymbols(String text) throws IOException {
+        List<String> symbols = new ArrayList<>();
+        Path file = Files.writeString(directory.resolve("symbols.csv"), text);
+        CsvFile.readRows(file, List.of("symbol"), List.of("note"), row -> symbols.add(row.getRequiredText("symbol")));
+        return symbols;
+    }
+
     private List<String> readRows(byte[] content) throws IOException {
         List<String> rows = new ArrayList<>();
         CsvFile.readRows(
