@@ -20,6 +20,11 @@ public interface StorageFile extends Closeable {
 
     long getSizeBytes() throws IOException;
 
+    /** Returns false if the file refuses access because it is closed, which an interrupt can cause. */
+    default boolean isOpen() {
+        return true;
+    }
+
     /**
      * Reads exactly {@code length} bytes into a new array.
      *
@@ -60,7 +65,7 @@ public interface StorageFile extends Closeable {
         try {
             return read(position, destination, offset, length);
         } catch (IOException e) {
-            if (Thread.currentThread().isInterrupted()) {
+            if (!isOpen()) {
                 throw e;
             }
             throw new CorruptDataException(

@@ -115,6 +115,11 @@ final class LocalFile implements StorageFile {
     }
 
     @Override
+    public boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    @Override
     public void close() throws IOException {
         if (writeback != null) {
             writeback.close();
