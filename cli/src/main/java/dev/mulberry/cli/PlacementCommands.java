@@ -121,7 +121,7 @@ final class PlacementCommands {
             super(
                     "node.remove",
                     placement -> placement.replicaCount() == 0 && placement.canStop(),
-                    "empty and safe to delete, except for its archive/");
+                    "empty and safe to delete, except for its archive/ and any files in history/*/expired/");
         }
     }
 

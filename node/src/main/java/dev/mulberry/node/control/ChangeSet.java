@@ -18,6 +18,7 @@ import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeStateSetting;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Protocol;
@@ -34,9 +35,6 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Collects the changes of one command. An edit that would have no effect adds nothing, so commands are idempotent. */
 public final class ChangeSet {
-    /** Precedes a node's name in the key of the setting that says whether it is drained or removed. */
-    public static final String NODE_STATE_PREFIX = "node.";
-
     /** Keeps a change within the 128 KiB of a Raft entry at the longest symbols and account names. */
     private static final int INSTRUMENTS_PER_CHANGE = 5000;
 
@@ -81,7 +79,7 @@ public final class ChangeSet {
     /** The nodes of a replacement are new ones, whatever their names. */
     void clearNodeStates(int site) {
         getData().getSettings().keySet().stream()
-                .filter(key -> key.startsWith(NODE_STATE_PREFIX + NodeId.formatSiteName(site)))
+                .filter(key -> key.startsWith(NodeStateSetting.KEY_PREFIX + NodeId.formatSiteName(site)))
                 .forEach(key -> putSetting(key, ""));
     }
 

@@ -2,7 +2,7 @@ package dev.mulberry.node.placement;
 
 import dev.mulberry.node.control.ChangeSet;
 import dev.mulberry.node.reference.ReferenceData;
-import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeStateSetting;
 import java.util.Locale;
 
 /** What an operator has asked of a node. It is a setting in the reference data, written only by the node's own site. */
@@ -15,19 +15,15 @@ public enum NodeState {
     REMOVED;
 
     static NodeState readState(ReferenceData data, int nodeId) {
-        String value = data.getSettings().get(getSettingKey(nodeId));
+        String value = data.getSettings().get(NodeStateSetting.formatKey(nodeId));
         return value == null ? ACTIVE : valueOf(value.toUpperCase(Locale.ROOT));
     }
 
     void writeState(ChangeSet changes, int nodeId) {
-        changes.putSetting(getSettingKey(nodeId), this == ACTIVE ? "" : formatName());
+        changes.putSetting(NodeStateSetting.formatKey(nodeId), this == ACTIVE ? "" : formatName());
     }
 
     String formatName() {
         return name().toLowerCase(Locale.ROOT);
-    }
-
-    private static String getSettingKey(int nodeId) {
-        return ChangeSet.NODE_STATE_PREFIX + NodeId.formatName(nodeId);
     }
 }

@@ -3,6 +3,8 @@ package dev.mulberry.node.replica;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeStateSetting;
 import dev.mulberry.storage.history.IndexAndHash;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,14 +22,20 @@ final class HistoryFetcher {
 
     private static final int ARCHIVE_REQUESTS_PER_PEER = 4;
 
+    /** A peer is unresponsive after this many requests for a log's first event. */
+    private static final int START_REQUESTS_PER_PEER = 8;
+
     private final Replica replica;
+    private final NodeContext node;
+    private final Map<PeerLog, Integer> startRequestCounts = new HashMap<>();
     private final Map<PeerLog, IndexAndHash> firstStoredPositions = new HashMap<>();
     private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
     private long timeoutCount;
     private boolean awaitingAnswer;
     private long requestDeadlineNanos;
 
-    HistoryFetcher(Replica replica) {
+    HistoryFetcher(Replica replica, NodeContext node) {
+        this.node = node;
         this.replica = replica;
     }
 
@@ -46,9 +54,12 @@ final class HistoryFetcher {
             timeoutCount++;
         }
         awaitingAnswer = true;
-        replica.sendTransferMessage(
-                peerIds.get(Math.floorMod(timeoutCount, peerIds.size())),
-                requests.get(Math.floorMod(timeoutCount / peerIds.size(), requests.size())));
+        int peerId = peerIds.get(Math.floorMod(timeoutCount, peerIds.size()));
+        HistoryRequest request = requests.get(Math.floorMod(timeoutCount / peerIds.size(), requests.size()));
+        if (request.fromIndex() == 1) {
+            startRequestCounts.merge(new PeerLog(peerId, request.origin()), 1, Integer::sum);
+        }
+        replica.sendTransferMessage(peerId, request);
     }
 
     void onProgress() {
@@ -74,15 +85,36 @@ final class HistoryFetcher {
         firstStoredPositions.put(new PeerLog(peerId, missing.origin()), missing.firstStored());
     }
 
-    /** Returns the position before the oldest event of {@code origin} that any member stores, once every member has said so. */
-    Optional<IndexAndHash> findOldestStoredPosition(int origin, IndexAndHash ownPosition) {
-        List<PeerLog> peerLogs = replica.getPeerIds().stream()
-                .map(peerId -> new PeerLog(peerId, origin))
+    /** Returns the peers that have not said where their log of {@code origin} starts, or none until all of them have timed out. */
+    List<Integer> listUnresponsivePeers(int origin) {
+        List<Integer> peerIds = listPeersWithoutAnswer(origin);
+        boolean haveTimedOut = peerIds.stream()
+                .allMatch(peerId ->
+                        startRequestCounts.getOrDefault(new PeerLog(peerId, origin), 0) >= START_REQUESTS_PER_PEER);
+        return haveTimedOut ? peerIds : List.of();
+    }
+
+    /**
+     * Returns the position before the oldest event of {@code origin} that any member stores, once every member has said so. An
+     * unresponsive member does not count if it is removed, or if it would itself archive the events.
+     *
+     * @param isPrefixExpired whether retention covers the events through {@code ownPosition}
+     */
+    Optional<IndexAndHash> findOldestStoredPosition(int origin, IndexAndHash ownPosition, boolean isPrefixExpired) {
+        List<Integer> ignoredPeerIds = listUnresponsivePeers(origin).stream()
+                .filter(peerId -> isPrefixExpired || NodeStateSetting.isRemoved(node, peerId))
                 .toList();
-        if (!replica.getRaftGroup().isMember() || !firstStoredPositions.keySet().containsAll(peerLogs)) {
+        if (!replica.getRaftGroup().isMember() || !ignoredPeerIds.containsAll(listPeersWithoutAnswer(origin))) {
             return Optional.empty();
         }
-        return Stream.concat(Stream.of(ownPosition), peerLogs.stream().map(firstStoredPositions::get))
-                .min(Comparator.comparingLong(IndexAndHash::index));
+        Stream<IndexAndHash> peerPositions = replica.getPeerIds().stream()
+                .flatMap(peerId -> Stream.ofNullable(firstStoredPositions.get(new PeerLog(peerId, origin))));
+        return Stream.concat(Stream.of(ownPosition), peerPositions).min(Comparator.comparingLong(IndexAndHash::index));
+    }
+
+    private List<Integer> listPeersWithoutAnswer(int origin) {
+        return replica.getPeerIds().stream()
+                .filter(peerId -> !firstStoredPositions.containsKey(new PeerLog(peerId, origin)))
+                .toList();
     }
 }

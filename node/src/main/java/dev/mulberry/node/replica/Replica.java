@@ -163,6 +163,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         return transfers.isFetchingSnapshot();
     }
 
+    /** Requires {@link #acquireStateMachine}. */
+    boolean isUnknownPrefixExpired(int origin) {
+        return stateMachine.isUnknownPrefixExpired(origin, getHistory().getLog(origin));
+    }
+
     Optional<String> describeHistoryGap() {
         return history.describeGap();
     }

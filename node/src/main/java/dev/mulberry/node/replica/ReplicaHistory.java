@@ -76,7 +76,7 @@ final class ReplicaHistory {
                         new HistoryPacker(), host.getNodeContext().getSettings().compressHistory())
                 .scaleDown(host.getNodeContext().getSettings().bufferScale());
         this.archive = host.getArchive();
-        this.fetcher = new HistoryFetcher(replica);
+        this.fetcher = new HistoryFetcher(replica, host.getNodeContext());
         this.requiredIndexes = new long[positions.size()];
         this.replayedGapEvents =
                 Stream.generate(EventBatch::new).limit(positions.size()).toList();
@@ -101,18 +101,14 @@ final class ReplicaHistory {
         return complete && !files.hasGaps();
     }
 
-    /** Names the events of one gap, if there is one that is known not to be due to retention. */
+    /** Returns a sentence with the cause and the remedy of one gap, if there is one that an operator should know of. */
     Optional<String> describeGap() {
         if (!files.hasGaps()) {
             return Optional.empty();
         }
         return IntStream.range(0, requiredIndexes.length)
-                .filter(origin -> !files.getLog(origin).isStartUnknown())
                 .boxed()
-                .flatMap(origin -> files.getLog(origin).getGaps().stream()
-                        .map(gap -> "events " + gap.getFirstIndex() + " to "
-                                + gap.last().index() + " of "
-                                + ShardHistory.formatDirectory(replica.getGroup(), origin)))
+                .flatMap(origin -> describeFirstGap(origin).stream())
                 .findFirst();
     }
 
@@ -178,11 +174,29 @@ final class ReplicaHistory {
     }
 
     void onExpired(int senderId, HistoryExpired expired) {
-        if (isExpected(expired.origin(), expired.start().index())) {
-            files.getLog(expired.origin()).skipTo(expired.start());
+        if (!isOpen(expired.origin())) {
+            return;
+        }
+        OriginLog log = files.getLog(expired.origin());
+        if (!log.isVerifiedThrough(expired.start().index())) {
+            log.verifyThrough(expired.start().index(), () -> {
+                onExpired(senderId, expired);
+                replica.requestPoll();
+            });
+            return;
+        }
+        resolveExpiredGaps(senderId, expired.origin(), expired.start());
+        if (isExpected(expired.origin(), expired.start().index())
+                && log.getGaps().isEmpty()) {
+            if (log.getLastIndex() > 0) {
+                warnOfSkippedEvents(
+                        expired.origin(),
+                        log.getLastIndex() + 1,
+                        expired.start(),
+                        "expired on the peers before this node stored them");
+            }
+            log.skipTo(expired.start());
             onProgress();
-        } else if (isOpen(expired.origin())) {
-            resolveExpiredGaps(senderId, expired.origin(), expired.start());
         }
     }
 
@@ -208,10 +222,31 @@ final class ReplicaHistory {
             return nowNanos + BACKLOG_RETRY_NANOS;
         }
         if (nowNanos >= fetcher.getDeadlineNanos()) {
-            IntStream.range(0, requiredIndexes.length).forEach(this::resolveUnknownStart);
             fetcher.sendRequest(listRequests(), nowNanos);
+            IntStream.range(0, requiredIndexes.length).forEach(this::resolveUnknownStart);
         }
         return fetcher.getDeadlineNanos();
+    }
+
+    private Optional<String> describeFirstGap(int origin) {
+        OriginLog log = files.getLog(origin);
+        List<String> awaitedNames = fetcher.listUnresponsivePeers(origin).stream()
+                .map(NodeId::formatName)
+                .toList();
+        if (log.getGaps().isEmpty() || (log.isStartUnknown() && awaitedNames.isEmpty())) {
+            return Optional.empty();
+        }
+        HistoryGap gap = log.getGaps().getFirst();
+        String events = "events " + gap.getFirstIndex() + " to " + gap.last().index() + " of "
+                + ShardHistory.formatDirectory(replica.getGroup(), origin);
+        return Optional.of(
+                log.isStartUnknown()
+                        ? events
+                                + " were archived by an earlier release or are missing, and history_retention_hours does not cover them. It waits for "
+                                + String.join(" and ", awaitedNames)
+                                + ", which may hold the only copy. Start each such node or, if it is lost, start it on an empty data directory or run `mulberry node remove` for it."
+                        : events
+                                + " are damaged or missing, and it fetches them from its peers. If this lasts, no running peer has them: start the other nodes, or restore the file from a backup.");
     }
 
     private boolean isOpen(int origin) {
@@ -278,11 +313,11 @@ final class ReplicaHistory {
                 if (fetcher.tryRequestFromArchive(peerId, new ArchiveRequest(origin, gap.getFirstIndex()))) {
                     return;
                 }
-                LOGGER.warn(
-                        "Events {} to {} of {} are damaged or missing, and no peer's archive supplied them. This node's archive will lack them, so keep another node's copy",
+                warnOfSkippedEvents(
+                        origin,
                         gap.getFirstIndex(),
-                        end.index(),
-                        ShardHistory.formatDirectory(replica.getGroup(), origin));
+                        end,
+                        "are damaged or missing, and no peer's archive supplied them");
             }
             log.skipTo(end);
             fetcher.onProgress();
@@ -290,11 +325,26 @@ final class ReplicaHistory {
         fetcher.resetArchiveRequestCount(origin);
     }
 
-    /** Takes a log's first events for expired if no file says otherwise and no member stores them. */
+    private void warnOfSkippedEvents(int origin, long firstIndex, IndexAndHash last, String cause) {
+        LOGGER.warn(
+                "Events {} to {} of {} {}. This node's archive will lack them, so keep another node's copy",
+                firstIndex,
+                last.index(),
+                ShardHistory.formatDirectory(replica.getGroup(), origin),
+                cause);
+    }
+
+    /** Takes a log's first events for expired if no file says otherwise and no member is going to supply them. */
     private void resolveUnknownStart(int origin) {
         OriginLog log = files.getLog(origin);
+        if (!log.isStartUnknown()) {
+            return;
+        }
+        // This stores the events of a background batch, which can fill the gap.
+        replica.acquireStateMachine();
         if (log.isStartUnknown()) {
-            fetcher.findOldestStoredPosition(origin, log.getGaps().getFirst().last())
+            fetcher.findOldestStoredPosition(
+                            origin, log.getGaps().getFirst().last(), replica.isUnknownPrefixExpired(origin))
                     .ifPresent(position -> {
                         log.skipTo(position);
                         fetcher.onProgress();

@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.storage.history.IndexAndHash;
+import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,6 +51,11 @@ public interface ReplicatedStateMachine {
     /** Returns the step that archives old events, to run once a snapshot of the current state is durable. */
     default Consumer<ShardHistory> planArchiving() {
         return _ -> {};
+    }
+
+    /** Returns whether retention would now archive the events that {@code log} of {@code origin} lacks before its oldest segment. */
+    default boolean isUnknownPrefixExpired(int origin, OriginLog log) {
+        return false;
     }
 
     /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back, or is a replacement that lacks the history. */

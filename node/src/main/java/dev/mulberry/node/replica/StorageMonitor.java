@@ -67,13 +67,9 @@ final class StorageMonitor {
 
     private void checkHistory() {
         for (Replica replica : replicas) {
-            String events = replica.describeHistoryGap().orElse(null);
-            if (events != null) {
-                faults.add(
-                        new StorageFault(
-                                Kind.HISTORY_DAMAGED,
-                                events
-                                        + " are damaged or missing, and it fetches them from its peers. If this lasts, no running peer has them: start the other nodes, or restore the file from a backup."));
+            String description = replica.describeHistoryGap().orElse(null);
+            if (description != null) {
+                faults.add(new StorageFault(Kind.HISTORY_DAMAGED, description));
                 return;
             }
         }

@@ -1,6 +1,7 @@
 package dev.mulberry.node.retention;
 
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,6 +34,11 @@ public final class HistoryRetention {
         for (int origin = 0; origin < maxIndexes.length; origin++) {
             history.getLog(origin).archive(maxIndexes[origin], maxTimestamp);
         }
+    }
+
+    /** Returns whether the events that {@code log} of {@code origin} lacks before its oldest segment qualify. */
+    public boolean coversUnknownPrefix(int origin, OriginLog log) {
+        return origin < maxIndexes.length && log.isUnknownPrefixWithin(maxIndexes[origin], maxTimestamp);
     }
 
     private static long getAcknowledgedIndex(ShardEngine engine, int origin) {

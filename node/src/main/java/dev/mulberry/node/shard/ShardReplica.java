@@ -19,6 +19,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.IndexAndHash;
+import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -163,6 +164,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public Consumer<ShardHistory> planArchiving() {
         return new HistoryRetention(engine, node.getSettings().historyRetention())::archiveEvents;
+    }
+
+    @Override
+    public boolean isUnknownPrefixExpired(int origin, OriginLog log) {
+        return new HistoryRetention(engine, node.getSettings().historyRetention()).coversUnknownPrefix(origin, log);
     }
 
     @Override

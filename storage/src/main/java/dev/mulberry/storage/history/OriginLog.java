@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's events in one shard, indexed from 1 without gaps. Confined to the shard's loop; no method blocks.
@@ -33,7 +34,12 @@ public final class OriginLog {
     /** The gaps of {@link #storedLog} as they will be once the submitted tasks have run. */
     private final GapList gaps = new GapList();
 
+    /** The oldest segment when the log was opened. */
+    private final @Nullable Segment initialSegment;
+
     private boolean isStartUnknown;
+    private boolean isVerifying;
+    private long verifiedIndex;
     private int pendingRepairCount;
     private EventBatch openBlock;
     private IndexAndHash startPosition;
@@ -59,6 +65,7 @@ public final class OriginLog {
         gaps.addAll(storedLog.getGaps());
         isStartUnknown = !storedLog.isStartRecorded() && gaps.containsIndex(1);
         startPosition = storedLog.getStartPosition();
+        initialSegment = storedLog.findFirstSegment();
         resetTail(storedLog.getLastPosition());
     }
 
@@ -90,6 +97,13 @@ public final class OriginLog {
      */
     public boolean isStartUnknown() {
         return isStartUnknown;
+    }
+
+    /** Returns whether all events before the oldest segment of a log with an unknown start are within both limits of {@link #archive}. */
+    public boolean isUnknownPrefixWithin(long maxIndex, long maxTimestamp) {
+        return initialSegment != null
+                && initialSegment.previous().index() <= maxIndex
+                && initialSegment.followsTimestampsUpTo(maxTimestamp);
     }
 
     /** Durably stores {@code block}, which holds the first events of {@code gap} and which the caller must not change. */
@@ -180,9 +194,37 @@ public final class OriginLog {
                                 : OptionalLong.of(page.getEvent(0).getRunningHash())));
     }
 
+    /** Returns whether {@link #verifyThrough} has covered the retained events up to {@code maxIndex}. */
+    public boolean isVerifiedThrough(long maxIndex) {
+        return Math.max(verifiedIndex, startPosition.index()) >= Math.min(maxIndex, lastIndex);
+    }
+
+    /**
+     * Turns damage up to {@code maxIndex} into gaps, one segment per task, and then runs {@code callback}. Does nothing while an
+     * earlier call is unfinished.
+     */
+    public void verifyThrough(long maxIndex, Runnable callback) {
+        if (isVerifying) {
+            return;
+        }
+        isVerifying = true;
+        sealBlock();
+        long previousIndex = verifiedIndex;
+        executor.submit(() -> storedLog.verifyNextSegment(previousIndex), verification -> {
+            isVerifying = false;
+            verifiedIndex = verification.lastIndex();
+            addGaps(verification.newGaps());
+            if (isClosed || isVerifiedThrough(maxIndex)) {
+                callback.run();
+            } else {
+                verifyThrough(maxIndex, callback);
+            }
+        });
+    }
+
     /**
      * Archives the events through {@code position}, when peers no longer retain those that this log lacks. The position is in a
-     * gap or after the last event.
+     * gap or after the last event. Nothing repairs the archive, so the caller {@linkplain #verifyThrough verifies} the events first.
      */
     public void skipTo(IndexAndHash position) {
         if (position.index() > lastIndex) {
@@ -217,7 +259,7 @@ public final class OriginLog {
     }
 
     void moveExpiredSegments() {
-        if (startPosition.index() > 0) {
+        if (startPosition.index() > 0 || storedLog.hadExpiredSegments()) {
             archive.moveExpiredSegments(storedLog.getName());
         }
     }

@@ -69,6 +69,10 @@ final class SegmentDirectory {
                 .toList();
     }
 
+    boolean hasExpiredSegments() throws IOException {
+        return !fileSystem.listFiles(formatExpiredDirectory(logName)).isEmpty();
+    }
+
     boolean isStartRecorded() {
         return recordedStart != null;
     }

@@ -16,12 +16,16 @@ final class StoredLog {
     /** The log's new start, the gaps that verification found, and whether all segments that can expire now have done so. */
     record Expiry(IndexAndHash start, List<HistoryGap> newGaps, boolean isFinished) {}
 
+    /** The last index that a verification has covered, and the gaps that it found. */
+    record Verification(long lastIndex, List<HistoryGap> newGaps) {}
+
     private final SegmentDirectory directory;
     private final List<Segment> segments;
     private final HistorySettings settings;
     private final BlockScanner scanner;
     private final SegmentVerifier verifier;
     private final GapList gaps = new GapList();
+    private final boolean hadExpiredSegments;
     private IndexAndHash lastPosition;
 
     /** False if the last segment's file may not end at {@link #lastPosition}. */
@@ -42,6 +46,7 @@ final class StoredLog {
         lastPosition = recovery.end();
         isLastSegmentAppendable = recovery.isLastSegmentAppendable();
         gaps.addAll(recovery.gaps());
+        hadExpiredSegments = directory.hasExpiredSegments();
         deleteMarkerIfRepaired();
     }
 
@@ -55,6 +60,16 @@ final class StoredLog {
 
     boolean isStartRecorded() {
         return directory.isStartRecorded();
+    }
+
+    /** Returns whether segments awaited the archive when the log was opened. They outlast the removal of a replica. */
+    boolean hadExpiredSegments() {
+        return hadExpiredSegments;
+    }
+
+    @Nullable
+    Segment findFirstSegment() {
+        return segments.isEmpty() ? null : segments.getFirst();
     }
 
     IndexAndHash getLastPosition() {
@@ -149,8 +164,8 @@ final class StoredLog {
             if (lastIndex > limitIndex || !next.followsTimestampsUpTo(maxTimestamp)) {
                 break;
             }
-            SegmentVerifier.Prefix prefix = directory.hasFile(segment) ? verifier.readPrefix(segment, lastIndex) : null;
-            if (prefix == null || prefix.getLastIndex() < lastIndex) {
+            SegmentVerifier.Prefix prefix = readIntactSegment(segment, lastIndex);
+            if (prefix == null) {
                 newGaps = isolateDamage(index);
                 break;
             }
@@ -159,6 +174,18 @@ final class StoredLog {
         }
         expireThrough(position);
         return new Expiry(position, newGaps, remainingBytes > 0);
+    }
+
+    /** Verifies the first segment that has events after {@code previousIndex}. */
+    Verification verifyNextSegment(long previousIndex) throws IOException {
+        for (int index = 0; index < segments.size(); index++) {
+            long lastIndex = getEndPosition(index).index();
+            if (lastIndex > previousIndex) {
+                boolean isIntact = readIntactSegment(segments.get(index), lastIndex) != null;
+                return new Verification(lastIndex, isIntact ? List.of() : isolateDamage(index));
+            }
+        }
+        return new Verification(lastPosition.index(), List.of());
     }
 
     /** Advances {@code page} through part of one segment, and returns the gaps that this read has found. */
@@ -183,6 +210,12 @@ final class StoredLog {
         }
         page.setStatus(HistoryPage.Status.UNAVAILABLE);
         return isolateDamage(segmentIndex);
+    }
+
+    /** Returns null if the file of {@code segment} is missing, or is damaged at or before {@code lastIndex}. */
+    private SegmentVerifier.@Nullable Prefix readIntactSegment(Segment segment, long lastIndex) throws IOException {
+        SegmentVerifier.Prefix prefix = directory.hasFile(segment) ? verifier.readPrefix(segment, lastIndex) : null;
+        return prefix != null && prefix.getLastIndex() >= lastIndex ? prefix : null;
     }
 
     /** Returns false if the scan has found damage. */

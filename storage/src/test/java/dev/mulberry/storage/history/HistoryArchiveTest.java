@@ -62,6 +62,21 @@ class HistoryArchiveTest {
     }
 
     @Test
+    void segmentsOfARemovedReplicaAreArchivedAfterARestart() throws IOException {
+        Path link = breakArchive();
+        archiveThrough(700);
+        int expiredCount = (int) run.log.getStartPosition().index();
+        ShardHistory.delete(new LocalFileSystem(directory), 0, 1);
+        Files.delete(link);
+
+        run = new HistoryFixture(new LocalFileSystem(directory), 0);
+        run.history.resumeArchiving();
+
+        assertThat(readArchivedEvents()).isEqualTo(EVENTS.subList(0, expiredCount));
+        assertThat(directory.resolve("history/0-0/expired")).isEmptyDirectory();
+    }
+
+    @Test
     void eventsOfAnUnreadableArchiveCountAsMissing() throws IOException {
         archiveThrough(700);
         Files.move(directory.resolve("archive"), directory.resolve("backup"));
