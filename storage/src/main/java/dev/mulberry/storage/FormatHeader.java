@@ -91,7 +91,7 @@ public record FormatHeader(String name, int magic, int version, int fieldBytes) 
         try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
             return readFields(file, 0);
         } catch (CorruptDataException e) {
-            throw e.getCause() == null ? e : new IOException(path + ": " + e.getMessage(), e);
+            throw e.getCause() == null ? e : new IOException(path + ": " + e.getMessage(), e.getCause());
         }
     }
 

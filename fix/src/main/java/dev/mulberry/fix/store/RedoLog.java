@@ -45,7 +45,9 @@ final class RedoLog implements AutoCloseable {
     RedoLog(Path directory, long appliedNumber, Consumer<Write> handler) throws IOException {
         lastReplayedNumber = appliedNumber;
         List<Write> writes = new ArrayList<>();
-        log = WriteAheadLog.open(new LocalFileSystem(directory), SIZE_BYTES, (_, buffer, offset, length) -> {
+        LocalFileSystem fileSystem = new LocalFileSystem(directory);
+        WriteAheadLog.requireReadableFiles(fileSystem);
+        log = WriteAheadLog.open(fileSystem, SIZE_BYTES, (_, buffer, offset, length) -> {
             long number = buffer.getLong(offset);
             firstLoggedNumber = firstLoggedNumber == 0 ? number : firstLoggedNumber;
             lastLoggedNumber = number;

@@ -2,6 +2,7 @@ package dev.mulberry.storage.wal;
 
 import static dev.mulberry.storage.wal.LogFixture.listSerials;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
@@ -31,6 +32,19 @@ class UnreadableLogSectorTest {
                                 replayedCount < RECORD_COUNT || position == 0 || followsBatch(intact, path, position));
             }
         }
+    }
+
+    @Test
+    void readabilityCheckNamesTheFileAndReportsNoDamage() throws IOException {
+        MemoryFileSystem disk = new MemoryFileSystem();
+        new LogFixture(disk).commitRecords(0, RECORD_COUNT);
+        WriteAheadLog.requireReadableFiles(disk);
+        disk.failReadsAt("wal/15.log", 600);
+
+        assertThatThrownBy(() -> WriteAheadLog.requireReadableFiles(disk))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessageContaining("wal/15.log");
+        assertThat(new LogFixture(disk.copy()).log.wasDamaged()).isFalse();
     }
 
     private static boolean followsBatch(MemoryFileSystem disk, String path, int position) throws IOException {
