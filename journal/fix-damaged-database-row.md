@@ -17,4 +17,5 @@ refuse later starts. That covers values, keys and indexes, and damage while the 
 **Test.** `DamagedDirectoryTest.neverReturnsARowThatWasDamagedInTheDatabaseFile` and
 `failsAQueryThatReadsADamagedIndexOrRowAndRefusesLaterStarts`.
 
-**Cost.** Twice the database's size, writes and reads. The first start copies an older database, with any damage that it already has.
+**Cost.** Twice the database's size, writes and reads. On four shared cores, the database thread took 40 to 67 µs per order at 20,000 orders/s,
+and so did not always keep up. The first start copies an older database, with any damage that it already has.

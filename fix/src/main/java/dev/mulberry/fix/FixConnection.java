@@ -78,7 +78,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
-        this.lookups = new InstrumentLookups(context, venueSession, unknownOrderCheck);
+        this.lookups = new InstrumentLookups(context, venueSession, unknownOrderCheck, this::isOrderAccepted);
         this.memory = context.memory().openShare(this::evictConnection);
         this.output = new ConnectionOutput(channel, context.store(), context.commit(), memory);
         this.queues = new ConnectionQueues(
@@ -177,6 +177,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             }
         }
         context.commit().deferOutput(channel::close);
+    }
+
+    private boolean isOrderAccepted(String clOrdId) {
+        return router != null && router.orders().isOrderAccepted(clOrdId);
     }
 
     private void runAheadOfSteps(Runnable action) {

@@ -16,7 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import quickfix.field.MsgType;
+import quickfix.field.OrigClOrdID;
 
 /** Asks the venue for what one connection must know of a message's instruments before it translates the message. */
 final class InstrumentLookups {
@@ -35,16 +37,19 @@ final class InstrumentLookups {
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
     private final CompletableFuture<UnknownOrderCheck> unknownOrderCheck;
+    private final Predicate<String> isOrderAccepted;
     private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
     private final Queue<CompletableFuture<Boolean>> lookupsWithoutDeadline = new ConcurrentLinkedQueue<>();
 
     InstrumentLookups(
             GatewayContext context,
             CompletableFuture<Session> venueSession,
-            CompletableFuture<UnknownOrderCheck> unknownOrderCheck) {
+            CompletableFuture<UnknownOrderCheck> unknownOrderCheck,
+            Predicate<String> isOrderAccepted) {
         this.context = context;
         this.venueSession = venueSession;
         this.unknownOrderCheck = unknownOrderCheck;
+        this.isOrderAccepted = isOrderAccepted;
     }
 
     /**
@@ -74,9 +79,7 @@ final class InstrumentLookups {
             }
             boolean dealer = venue.getLogon().role() == AccountRole.DEALER;
             if (!dealer && type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
-                // With old details, its cancel could end an order whose replacement the venue then refuses.
-                instruments = instruments.thenCompose(
-                        _ -> lookUpAll(symbols, symbol -> requireDetails(venue, symbol, message)));
+                instruments = instruments.thenCompose(_ -> lookUpReplaceDetails(venue, symbols, message));
             }
             CompletableFuture<Void> awaited = instruments.isDone() || CANCEL_TYPES.contains(type)
                     ? instruments
@@ -108,6 +111,17 @@ final class InstrumentLookups {
                             ? CompletableFuture.completedFuture(false)
                             : check.prepareCheck(message, instrument);
                 }),
+                context.eventLoop());
+    }
+
+    /** With old details, a replace could cancel a live order whose replacement the venue then refuses. */
+    private CompletableFuture<Void> lookUpReplaceDetails(Session venue, Set<String> symbols, InboundMessage replace) {
+        CompletableFuture<Void> details = lookUpAll(symbols, symbol -> requireDetails(venue, symbol, replace));
+        CompletableFuture<Void> optionalDetails = makeOptional(details);
+        return optionalDetails.thenComposeAsync(
+                _ -> details.isDone() || isOrderAccepted.test(replace.getText(OrigClOrdID.FIELD))
+                        ? details
+                        : optionalDetails,
                 context.eventLoop());
     }
 

@@ -53,6 +53,11 @@ public final class OrderEntry {
         return requests.reportMassStatus(message);
     }
 
+    /** Returns whether the venue has accepted the order that has {@code clOrdId}. */
+    public boolean isOrderAccepted(String clOrdId) {
+        return orders.findOrder(clOrdId).map(FixOrder::termsEventId).isPresent();
+    }
+
     /** Returns whether the venue has acknowledged every request that this connection has sent. */
     public boolean areRequestsAcknowledged() {
         return venue.areRequestsAcknowledged();
