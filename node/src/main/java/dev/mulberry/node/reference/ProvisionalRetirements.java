@@ -1,6 +1,6 @@
 package dev.mulberry.node.reference;
 
-import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Protocol;
 
 /**
  * A site marks its own retire order as provisional, in a setting, until the other survivor holds it. The other two sites may retire
@@ -13,7 +13,7 @@ public final class ProvisionalRetirements {
     private ProvisionalRetirements() {}
 
     public static String getKey(int orderingSite, int target) {
-        return "retirement.provisional." + NodeId.formatSiteName(orderingSite) + "." + NodeId.formatSiteName(target);
+        return "retirement.provisional." + Protocol.formatSite(orderingSite) + "." + Protocol.formatSite(target);
     }
 
     public static boolean isProvisional(ReferenceData data, int orderingSite, int target) {
