@@ -9,6 +9,7 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
+import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Side;
 import java.io.IOException;
 import java.io.InputStream;
@@ -235,6 +236,11 @@ public final class ShardEngine {
     /** Like {@link #scanPendingCancels}, for the recent mass cancels of each scope. */
     public int scanPendingMassCancels(int site, int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
         return queries.scanPendingMassCancels(site, cursor, maxRowCount, massCancels);
+    }
+
+    /** Returns whether this site knows the request as a posting that has not closed. */
+    public boolean hasPosting(int accountId, long requestId, int instrumentId) {
+        return state.postings().findFirst(accountId, requestId, instrumentId) != Table.NO_ROW;
     }
 
     /** Returns whether an early mass cancel command may have an effect. */

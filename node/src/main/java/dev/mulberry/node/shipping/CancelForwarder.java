@@ -7,7 +7,9 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +25,11 @@ final class CancelForwarder {
 
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private record CancelKey(int accountId, long requestId) {}
+
+    /** A mass cancel must not overtake its tombstones, which alone keep its session's earlier requests from starting at the receiver. */
+    private final Set<CancelKey> cancelsWithUnknownTargets = new HashSet<>();
+
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
@@ -31,8 +38,11 @@ final class CancelForwarder {
 
     private boolean isActive;
 
-    /** A scan visits the scopes of mass cancels, and then the pending cancels. */
-    private boolean hasScannedScopes;
+    /** A scan visits the pending cancels, and then the scopes of mass cancels. */
+    private boolean isScanningScopes;
+
+    /** Whether {@link #cancelsWithUnknownTargets} is complete. */
+    private boolean hasAllCancels;
 
     private int scanCursor;
     private long nextScanNanos;
@@ -47,7 +57,8 @@ final class CancelForwarder {
     void setActive(boolean isReceiverBehind) {
         if (!isActive) {
             scanCursor = 0;
-            hasScannedScopes = false;
+            isScanningScopes = false;
+            hasAllCancels = false;
             nextScanNanos = 0;
         }
         isActive = isReceiverBehind;
@@ -64,7 +75,7 @@ final class CancelForwarder {
     }
 
     void onMassCancelled(int origin, Event event) {
-        if (isActive && origin != link.getSite()) {
+        if (isActive && hasAllCancels && origin != link.getSite()) {
             long acceptanceTimestamp =
                     event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
             unsentMassCancels.add(new PendingMassCancel(
@@ -85,29 +96,45 @@ final class CancelForwarder {
     }
 
     void scanNextRows(long nowNanos) {
-        if (!hasScannedScopes) {
-            scanCursor = shard.getEngine()
-                    .scanPendingMassCancels(link.getSite(), scanCursor, SCAN_STEP_SCOPES, unsentMassCancels);
-            hasScannedScopes = scanCursor == 0;
-            if (!hasScannedScopes) {
+        if (!isScanningScopes) {
+            if (scanCursor == 0) {
+                cancelsWithUnknownTargets.clear();
+            }
+            scanCursor =
+                    shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
+            isScanningScopes = scanCursor == 0;
+            hasAllCancels = isScanningScopes;
+            if (!isScanningScopes) {
                 return;
             }
         }
-        scanCursor = shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
+        scanCursor = shard.getEngine()
+                .scanPendingMassCancels(link.getSite(), scanCursor, SCAN_STEP_SCOPES, unsentMassCancels);
         if (scanCursor == 0) {
-            hasScannedScopes = false;
+            isScanningScopes = false;
             nextScanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
         }
     }
 
     void flushCancels() {
-        if (!unsentMassCancels.isEmpty()) {
-            sender.sendEarlyMassCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), unsentMassCancels);
-            unsentMassCancels.clear();
+        if (unsentCancels.isEmpty() && unsentMassCancels.isEmpty()) {
+            return;
         }
+        int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         if (!unsentCancels.isEmpty()) {
-            sender.sendEarlyCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), unsentCancels);
+            unsentCancels.stream()
+                    .filter(cancel -> !shard.getEngine()
+                            .hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId()))
+                    .forEach(cancel ->
+                            cancelsWithUnknownTargets.add(new CancelKey(cancel.accountId(), cancel.requestId())));
+            sender.sendEarlyCancels(destination, unsentCancels);
             unsentCancels.clear();
+        }
+        unsentMassCancels.removeIf(massCancel ->
+                cancelsWithUnknownTargets.contains(new CancelKey(massCancel.accountId(), massCancel.requestId())));
+        if (!unsentMassCancels.isEmpty()) {
+            sender.sendEarlyMassCancels(destination, unsentMassCancels);
+            unsentMassCancels.clear();
         }
     }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlyCancelTest {
     private final ThreeSites sites = new ThreeSites(1, 16);
@@ -90,6 +91,32 @@ class EarlyCancelTest {
         assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
         sites.waitUntilConverged();
         assertThat(sites.isFillable(C, laterOrderId)).isTrue();
+    }
+
+    @Test
+    void massCancelDoesNotOvertakeItsTombstone() {
+        assertThat(isTombstoneImportedBeforeTheOrderEnds()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A tombstone is not sent ahead, so its mass cancel waits for the backlog")
+    void massCancelWithATombstoneEndsARemoteOrderAheadOfABacklog() {
+        assertThat(isTombstoneImportedBeforeTheOrderEnds()).isFalse();
+    }
+
+    private boolean isTombstoneImportedBeforeTheOrderEnds() {
+        sites.postOffer(A, 900_000_000);
+        sites.runLoad(500, 1);
+        sites.network.isolateSite(C);
+        long orderId = sites.placeRestingOrder(C);
+        sites.runLoad(5000, 1);
+        long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
+        sites.withdrawRequest(A, 1_000_000);
+        sites.sendMassCancel(A);
+        sites.advanceMillis(100);
+        sites.network.healLinks();
+        sites.waitUntil(() -> !sites.isFillable(C, orderId));
+        return sites.getEngine(C).getLastIndex(A) > backlogEndIndex;
     }
 
     private void setAllClockOffsets(Duration offset) {

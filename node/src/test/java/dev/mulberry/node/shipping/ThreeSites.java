@@ -117,6 +117,13 @@ final class ThreeSites implements TimeSource {
         return lastRequestId;
     }
 
+    /** Withdraws {@code targetId} at all sites for the next request, which must be a mass cancel. */
+    void withdrawRequest(int site, long targetId) {
+        proposeCommand(
+                site,
+                commands.writeWithdrawal(DEALER, lastRequestId + 1, INSTRUMENT, targetId, /* atAllSites= */ true));
+    }
+
     void sendMassCancel(int site) {
         proposeCommand(site, commands.writeMassCancel(DEALER, ++lastRequestId, INSTRUMENT));
     }
