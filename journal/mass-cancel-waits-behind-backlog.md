@@ -9,7 +9,8 @@ The backlog of a heal had the same effect.
 Sending a cancel for each known remote order was the first idea, but the order can itself be in a backlog.
 
 **A regression.** The first version overtook the tombstones with which a mass cancel withdraws its session's unanswered requests at other sites. Such a request then started
-after its site had logged the mass cancel, in about 1 of 200 seeds. A mass cancel is now not sent ahead while the receiver lacks one of its tombstones, so that case is still open.
+after its site had logged the mass cancel, in about 1 of 200 seeds. A mass cancel is now not sent ahead while the receiver lacks a tombstone of its account, so that case is still open. Checking only its own
+tombstones failed in one seed, where an earlier mass cancel had named the request.
 Sending the tombstones in the same message would close it, and was not attempted.
 
 **Tests.** `EarlyCancelTest`. A scenario in which a site must not hear of a mass cancel now drops this message too, and the simulator dates such a copy from its source.

@@ -25,10 +25,8 @@ final class CancelForwarder {
 
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record CancelKey(int accountId, long requestId) {}
-
-    /** A mass cancel must not overtake its tombstones, which alone keep its session's earlier requests from starting at the receiver. */
-    private final Set<CancelKey> cancelsWithUnknownTargets = new HashSet<>();
+    /** A mass cancel must not overtake its account's tombstones, which alone keep its session's earlier requests from starting at the receiver. */
+    private final Set<Integer> accountIdsWithTombstones = new HashSet<>();
 
     private final Shard shard;
     private final ShippingSender sender;
@@ -41,7 +39,7 @@ final class CancelForwarder {
     /** A scan visits the pending cancels, and then the scopes of mass cancels. */
     private boolean isScanningScopes;
 
-    /** Whether {@link #cancelsWithUnknownTargets} is complete. */
+    /** Whether {@link #accountIdsWithTombstones} is complete. */
     private boolean hasAllCancels;
 
     private int scanCursor;
@@ -98,7 +96,7 @@ final class CancelForwarder {
     void scanNextRows(long nowNanos) {
         if (!isScanningScopes) {
             if (scanCursor == 0) {
-                cancelsWithUnknownTargets.clear();
+                accountIdsWithTombstones.clear();
             }
             scanCursor =
                     shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
@@ -125,13 +123,11 @@ final class CancelForwarder {
             unsentCancels.stream()
                     .filter(cancel -> !shard.getEngine()
                             .hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId()))
-                    .forEach(cancel ->
-                            cancelsWithUnknownTargets.add(new CancelKey(cancel.accountId(), cancel.requestId())));
+                    .forEach(cancel -> accountIdsWithTombstones.add(cancel.accountId()));
             sender.sendEarlyCancels(destination, unsentCancels);
             unsentCancels.clear();
         }
-        unsentMassCancels.removeIf(massCancel ->
-                cancelsWithUnknownTargets.contains(new CancelKey(massCancel.accountId(), massCancel.requestId())));
+        unsentMassCancels.removeIf(massCancel -> accountIdsWithTombstones.contains(massCancel.accountId()));
         if (!unsentMassCancels.isEmpty()) {
             sender.sendEarlyMassCancels(destination, unsentMassCancels);
             unsentMassCancels.clear();

@@ -94,7 +94,7 @@ class EarlyCancelTest {
     }
 
     @Test
-    void massCancelDoesNotOvertakeItsTombstone() {
+    void massCancelDoesNotOvertakeATombstoneOfItsAccount() {
         assertThat(isTombstoneImportedBeforeTheOrderEnds()).isTrue();
     }
 

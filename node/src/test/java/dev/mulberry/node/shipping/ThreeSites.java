@@ -117,11 +117,10 @@ final class ThreeSites implements TimeSource {
         return lastRequestId;
     }
 
-    /** Withdraws {@code targetId} at all sites for the next request, which must be a mass cancel. */
+    /** Withdraws {@code targetId} at all sites as a mass cancel does for an unanswered request. */
     void withdrawRequest(int site, long targetId) {
         proposeCommand(
-                site,
-                commands.writeWithdrawal(DEALER, lastRequestId + 1, INSTRUMENT, targetId, /* atAllSites= */ true));
+                site, commands.writeWithdrawal(DEALER, ++lastRequestId, INSTRUMENT, targetId, /* atAllSites= */ true));
     }
 
     void sendMassCancel(int site) {

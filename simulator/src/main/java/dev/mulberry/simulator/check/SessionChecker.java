@@ -246,7 +246,15 @@ public final class SessionChecker implements SessionListener {
 
     @Override
     public void onCancelRelayed(Request cancel, int site) {
-        checkers.getWithdrawalChecker().recordAcceptance(new RequestKey(accountId, cancel.requestId()));
+        // A relayed mass cancel stands for the earlier ones of its scope too.
+        requestsById.values().stream()
+                .map(TrackedRequest::getRequest)
+                .filter(request -> cancel instanceof MassCancel
+                        && request instanceof MassCancel
+                        && request.requestId() <= cancel.requestId()
+                        && Objects.equals(request.instrument(), cancel.instrument()))
+                .forEach(request -> checkers.getWithdrawalChecker()
+                        .recordAcceptance(new RequestKey(accountId, request.requestId())));
     }
 
     @Override
