@@ -17,6 +17,7 @@ import dev.mulberry.engine.command.InstrumentCommandEncoder;
 import dev.mulberry.engine.command.JoinSiteCommandEncoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.OperatorCutoffCommandEncoder;
 import dev.mulberry.engine.command.OrderCommandEncoder;
 import dev.mulberry.engine.command.PolicyCommandEncoder;
 import dev.mulberry.engine.command.PolicyKind;
@@ -234,6 +235,16 @@ public final class CommandWriter {
                 .wrapAndApplyHeader(buffer, 0, header)
                 .closeCount(closeCount)
                 .postingCloseCount(postingCloseCount)
+                .limit();
+    }
+
+    public int writeOperatorCutoff(long controlVersion, int accountId, boolean cancelPostings, long wallNanos) {
+        return new OperatorCutoffCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .wallNanos(wallNanos)
+                .accountId(accountId)
+                .cancelPostings(encodeFlag(cancelPostings))
                 .limit();
     }
 

@@ -14,6 +14,7 @@ import dev.mulberry.engine.command.HaltCommandDecoder;
 import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
@@ -25,6 +26,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.request.OperatorCutoffs;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
@@ -79,6 +81,8 @@ final class ControlCommands {
                 applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->
                 applyDisable(new DisableAccountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case OperatorCutoffCommandDecoder.TEMPLATE_ID ->
+                applyCutoff(new OperatorCutoffCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
                 applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ControlVersionCommandDecoder.TEMPLATE_ID ->
@@ -153,6 +157,17 @@ final class ControlCommands {
             if (command.disabled() != 0) {
                 intake.cancelAccount(command.accountId());
             }
+        }
+    }
+
+    private void applyCutoff(OperatorCutoffCommandDecoder command) {
+        if (controls.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION
+                && command.controlVersion() > controls.getVersion()
+                && command.accountId() >= 0
+                && command.wallNanos() > 0) {
+            lifecycle
+                    .getOperatorCutoffs()
+                    .applyCutoff(command.accountId(), command.cancelPostings() != 0, command.wallNanos());
         }
     }
 

@@ -160,7 +160,8 @@ public final class Simulation {
     }
 
     public Operator getOperator(String siteName) {
-        return operatorsBySite.computeIfAbsent(NodeId.parseSiteName(siteName), site -> new Operator(cluster, site));
+        return operatorsBySite.computeIfAbsent(
+                NodeId.parseSiteName(siteName), site -> new Operator(cluster, site, checkers.getMissedChangeChecker()));
     }
 
     /**

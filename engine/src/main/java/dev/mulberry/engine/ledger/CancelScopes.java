@@ -12,6 +12,7 @@ import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.protocol.Protocol;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongLongConsumer;
 
@@ -19,8 +20,8 @@ import org.agrona.collections.LongLongConsumer;
  * What the mass cancels of each scope, which is an account and one or all instruments, have covered.
  *
  * <p>A mass cancel covers what a site accepted before it learnt of that mass cancel, which is a prefix of that site's log. So any
- * number of them come down to one cut-off timestamp per site. A cut-off never passes the end of a log, and is raised again when
- * a covered posting is imported.
+ * number of them come down to one cut-off timestamp per site. Only an operator's cut-off passes the end of a log. Any other is raised again
+ * when a covered posting is imported.
  *
  * <p>The latest mass cancel of a scope may repeat one that this site has yet to import. What that copy would not cover is behind a
  * <em>provisional</em> cut-off.
@@ -28,7 +29,7 @@ import org.agrona.collections.LongLongConsumer;
 public final class CancelScopes extends RequestRows {
 
     /** Two clocks that may stamp differ by no more, so an event that is stamped later than this was accepted later. */
-    private static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
+    public static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
     /** The first slots hold the latest mass cancels, newest first. */
     private static final int RECENT_SLOT_COUNT = 8;
@@ -196,6 +197,20 @@ public final class CancelScopes extends RequestRows {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             raiseCutoff(scope, site, logs.getLastTimestamp(site), localSite, 0);
         }
+    }
+
+    /** Covers this site's log through {@code localLimit}, and the other logs through {@code remoteLimit}, imported or not. */
+    public void addOperatorCutoff(int scope, long localLimit, long remoteLimit) {
+        highestLimit.set(Math.max(highestLimit.get(), remoteLimit));
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            raiseCutoff(scope, site, site == localSite ? localLimit : remoteLimit, /* origin= */ site, 0);
+        }
+    }
+
+    /** Returns whether the last event of {@code site} is below a final cut-off for all instruments of {@code accountId}. */
+    public boolean coversLastEvent(int accountId, int site) {
+        int scope = findScope(accountId, Protocol.ALL_INSTRUMENTS);
+        return scope != NO_ROW && coversFinally(scope, site, logs.getLastTimestamp(site));
     }
 
     /** Applies an ACCOUNT_WITHDRAWN event of {@code origin}, all of whose targets this site has imported. */

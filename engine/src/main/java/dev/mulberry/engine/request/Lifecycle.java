@@ -37,6 +37,7 @@ public final class Lifecycle {
     private final MassCancels massCancels;
     private final Rules3MassCancels rules3MassCancels;
     private final VenueCloses closes;
+    private final OperatorCutoffs operatorCutoffs;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
     private final EarlyCancels earlyCancels;
@@ -67,6 +68,7 @@ public final class Lifecycle {
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         massCancels = new MassCancels(state, log, sweep, rules3MassCancels);
         closes = new VenueCloses(state, log, sweep);
+        operatorCutoffs = new OperatorCutoffs(state, sweep);
         deferredCancels = new DeferredCancels(state);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
@@ -146,6 +148,7 @@ public final class Lifecycle {
     public void onImportedEvent(int origin, Event event) {
         massCancels.onImportedEvent(origin, event);
         closes.onImportedEvent(origin, event);
+        operatorCutoffs.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
         consumeEarlyCancel(event);
         if (event.getType() == EventType.CANCEL_PENDING) {
@@ -264,6 +267,10 @@ public final class Lifecycle {
 
     public RowPool getDeferredCancelRows() {
         return deferredCancels.getRows();
+    }
+
+    public OperatorCutoffs getOperatorCutoffs() {
+        return operatorCutoffs;
     }
 
     Cancels getCancels() {

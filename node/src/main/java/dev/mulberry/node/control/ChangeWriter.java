@@ -77,7 +77,8 @@ final class ChangeWriter {
                 proposeEdit(this::completeInstallation);
             } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
-            } else if (!state.getData().isOwnInstallationRetired()) {
+            } else if (state.isInstallationComplete() && !state.getData().isOwnInstallationRetired()) {
+                // An incomplete installation may hold its predecessor's close without the resume that ended it.
                 state.getCloses().findCloseToRenumber(site).ifPresent(this::renumberClose);
             }
         }

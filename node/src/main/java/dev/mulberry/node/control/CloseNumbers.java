@@ -4,6 +4,7 @@ import dev.mulberry.node.runtime.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Numbers the closes of the venue, each of which a shard runs once. A close that is repeated before the resume, or on the other side
@@ -25,6 +26,9 @@ final class CloseNumbers {
 
     private final RestrictionNumbers numbers = new RestrictionNumbers();
     private final RestrictionNumbers postingNumbers = new RestrictionNumbers();
+
+    /** A renumbered close has the time of its original. */
+    private final LongHashSet closeWallNanos = new LongHashSet();
 
     private int resumedNumber;
     private int unnumberedCount;
@@ -74,20 +78,23 @@ final class CloseNumbers {
             return;
         }
         closesByHaltId.put(lastHaltIdsBySite[close.attribution().site()], close);
-        numbers.onAdded(close.number(), version, close.attribution().wallNanos());
+        // A renumbered close has outlasted a resume, so no site may skip it.
+        long wallNanos = closeWallNanos.add(close.attribution().wallNanos())
+                ? close.attribution().wallNanos()
+                : Long.MAX_VALUE;
+        numbers.onAdded(close.number(), version, wallNanos);
         if (close.cancelPostings()) {
-            postingNumbers.onAdded(close.number(), version, close.attribution().wallNanos());
+            postingNumbers.onAdded(close.number(), version, wallNanos);
         }
     }
 
-    void onRestrictionRemoved(Attribution resume, long addChangeId) {
-        int site = resume.site();
+    void onRestrictionRemoved(int site, long addChangeId, long endWallNanos) {
         Close close = closesByHaltId.remove(addChangeId);
         if (close != null) {
             removedNumbersBySite[site] = Math.max(removedNumbersBySite[site], close.number());
             if (closesByHaltId.isEmpty()) {
-                numbers.onEnded(resume.wallNanos());
-                postingNumbers.onEnded(resume.wallNanos());
+                numbers.onEnded(endWallNanos);
+                postingNumbers.onEnded(endWallNanos);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
@@ -14,6 +15,7 @@ import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.OperatorCutoff;
 import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
@@ -165,6 +167,7 @@ final class ReferenceState {
                 if (restriction.kind() == RestrictionKind.VENUE_HALT) {
                     closes.onVenueHalted(change.getAttribution().site(), change.getId());
                 } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
+                    addCutoff(change, restriction.subjectId(), /* cancelPostings= */ true);
                     updateDisableNumbers(
                             restriction.subjectId(),
                             numbers -> numbers.onAdded(
@@ -177,22 +180,20 @@ final class ReferenceState {
             case RemoveRestrictionDecoder.TEMPLATE_ID -> {
                 long addChangeId =
                         message.decode(new RemoveRestrictionDecoder()).addChangeId();
-                closes.onRestrictionRemoved(change.getAttribution(), addChangeId);
+                closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId, getEndWallNanos(change));
                 data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
                 advanceRestrictionVersion(change);
                 Restriction removed = restrictionsByChangeId.remove(addChangeId);
                 if (removed != null) {
                     setRestricted(removed, restrictionsByChangeId.containsValue(removed));
                     if (removed.kind() == RestrictionKind.ACCOUNT_DISABLE && !data.isDisabled(removed.subjectId())) {
-                        updateDisableNumbers(
-                                removed.subjectId(),
-                                numbers ->
-                                        numbers.onEnded(change.getAttribution().wallNanos()));
+                        updateDisableNumbers(removed.subjectId(), numbers -> numbers.onEnded(getEndWallNanos(change)));
                     }
                 }
             }
             case CloseVenueDecoder.TEMPLATE_ID -> {
                 CloseVenueDecoder close = message.decode(new CloseVenueDecoder());
+                addCutoff(change, Withdrawals.ALL_ACCOUNTS, close.cancelPostings() != 0);
                 closes.onClose(
                         new CloseNumbers.Close(
                                 close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()),
@@ -223,6 +224,19 @@ final class ReferenceState {
     private void advanceRestrictionVersion(Change change) {
         Attribution attribution = change.getAttribution();
         data = data.withRestrictionChange(attribution.site(), attribution.sequence());
+    }
+
+    /** A restriction whose end a new site imports was never in force at that site. */
+    private long getEndWallNanos(Change removal) {
+        return installationComplete ? removal.getAttribution().wallNanos() : RestrictionNumbers.NOT_ENDED;
+    }
+
+    private void addCutoff(Change change, int accountId, boolean cancelPostings) {
+        data = data.withCutoff(new OperatorCutoff(
+                log.getHead().count(),
+                accountId,
+                cancelPostings,
+                change.getAttribution().wallNanos()));
     }
 
     private void updateDisableNumbers(int accountId, Consumer<RestrictionNumbers> update) {

@@ -7,9 +7,11 @@ import dev.mulberry.clock.ClockGuard;
  *
  * <p>A cut-off site that misses a resume stays closed, and so takes the next close for a repeat while the other side gives it a new
  * number. Everything that is live at that site is younger than that close, so it does not run the close if that has ended too.
+ * Whether it runs or not, its {@link dev.mulberry.node.reference.OperatorCutoff} ends what preceded it.
  */
 final class RestrictionNumbers {
-    private static final long NOT_ENDED = Long.MIN_VALUE;
+    /** In place of the time of an end, lets no later restriction be skipped. */
+    static final long NOT_ENDED = Long.MIN_VALUE;
 
     private int highestNumber;
     private long highestNumberVersion;
@@ -41,7 +43,7 @@ final class RestrictionNumbers {
         inForce = true;
         highestNumber = Math.max(number, highestNumber);
         highestNumberVersion = version;
-        if (number <= 0 || wallNanos + 2 * ClockGuard.MAX_OFFSET_NANOS >= endWallNanos) {
+        if (number <= 0 || endWallNanos == NOT_ENDED || wallNanos >= endWallNanos - 2 * ClockGuard.MAX_OFFSET_NANOS) {
             dueNumber = highestNumber;
             dueVersion = version;
             endWallNanos = NOT_ENDED;

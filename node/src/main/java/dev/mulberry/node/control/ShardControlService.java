@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.request.OperatorCutoffs;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.reference.ReferenceData;
@@ -79,6 +80,7 @@ final class ShardControlService implements ShardService {
             proposeClose(data, shard.getEngine());
             proposeInstruments(data, shard.getEngine());
             proposeDisables(data, shard.getEngine());
+            proposeCutoffs(data, shard.getEngine());
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
             proposeInstruments(data, shard.getEngine());
@@ -136,6 +138,15 @@ final class ShardControlService implements ShardService {
         }
         differences.forEach((accountId, disabled) ->
                 proposeCommand(commands.writeDisableAccount(data.getVersion(), accountId, disabled)));
+    }
+
+    /** Covers every close and disable, whatever its number. A shard without a control version has accepted nothing. */
+    private void proposeCutoffs(ReferenceData data, ShardEngine engine) {
+        if (engine.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION && engine.getControlVersion() > 0) {
+            data.getCutoffsAfter(engine.getControlVersion())
+                    .forEach(cutoff -> proposeCommand(commands.writeOperatorCutoff(
+                            cutoff.version(), cutoff.accountId(), cutoff.cancelPostings(), cutoff.wallNanos())));
+        }
     }
 
     private void proposeDifference(ReferenceData data, ShardEngine engine) {

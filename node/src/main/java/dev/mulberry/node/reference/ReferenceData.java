@@ -10,9 +10,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,10 @@ public final class ReferenceData {
     /** The account, with id 0, whose secret comes from the cluster's configuration. */
     public static final String INITIAL_OPERATOR_NAME = "operator";
 
+    /** A linked list, newest first, which all versions share. */
+    private record CutoffNode(
+            OperatorCutoff cutoff, @Nullable CutoffNode previous) {}
+
     private long version;
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
@@ -33,6 +39,7 @@ public final class ReferenceData {
     private int postingCloseCount;
     private RestrictionVersion restrictionVersion = RestrictionVersion.INITIAL;
     private SortedMap<Integer, Long> disableVersionsByAccountId = Collections.emptySortedMap();
+    private @Nullable CutoffNode lastCutoff;
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
     private InstrumentRules[] instrumentRules = {};
@@ -54,6 +61,7 @@ public final class ReferenceData {
         restrictionVersion = original.restrictionVersion;
         disableVersionsByAccountId = original.disableVersionsByAccountId;
         postingCloseCount = original.postingCloseCount;
+        lastCutoff = original.lastCutoff;
         haltedInstruments = original.haltedInstruments;
         delistedInstruments = original.delistedInstruments;
         instrumentRules = original.instrumentRules;
@@ -167,6 +175,13 @@ public final class ReferenceData {
                 .mapToInt(Map.Entry::getKey);
     }
 
+    /** Returns the closes and disables that follow {@code earlierVersion}, newest first. */
+    public Stream<OperatorCutoff> getCutoffsAfter(long earlierVersion) {
+        return Stream.iterate(lastCutoff, Objects::nonNull, CutoffNode::previous)
+                .map(CutoffNode::cutoff)
+                .takeWhile(cutoff -> cutoff.version() > earlierVersion);
+    }
+
     /** Returns the settings that operators have changed. The component that reads a key defines its format. */
     public SortedMap<String, String> getSettings() {
         return settings;
@@ -261,6 +276,12 @@ public final class ReferenceData {
         ReferenceData copy = new ReferenceData(this);
         copy.disableVersionsByAccountId = new TreeMap<>(disableVersionsByAccountId);
         copy.disableVersionsByAccountId.put(accountId, disableVersion);
+        return copy;
+    }
+
+    public ReferenceData withCutoff(OperatorCutoff cutoff) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.lastCutoff = new CutoffNode(cutoff, lastCutoff);
         return copy;
     }
 

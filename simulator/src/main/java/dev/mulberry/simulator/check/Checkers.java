@@ -32,6 +32,7 @@ public final class Checkers {
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final OperatorChangeChecker operatorChangeChecker = new OperatorChangeChecker();
+    private final MissedChangeChecker missedChangeChecker = new MissedChangeChecker();
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -45,6 +46,10 @@ public final class Checkers {
 
     public CommittedLogs getLogs() {
         return logs;
+    }
+
+    public MissedChangeChecker getMissedChangeChecker() {
+        return missedChangeChecker;
     }
 
     public ShardService createReplicaObserver(Shard shard) {
@@ -165,6 +170,7 @@ public final class Checkers {
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard.getEngine());
+            missedChangeChecker.checkCommit(committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
             deadlineChecker.checkCommit(
                     committed,

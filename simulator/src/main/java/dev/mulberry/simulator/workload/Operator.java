@@ -5,6 +5,7 @@ import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.simulator.check.MissedChangeChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import java.time.Duration;
@@ -20,10 +21,14 @@ public final class Operator {
 
     private final Cluster cluster;
     private final SessionDriver driver;
+    private final int site;
+    private final MissedChangeChecker checker;
     private int pendingCommandCount;
 
-    public Operator(Cluster cluster, int site) {
+    public Operator(Cluster cluster, int site, MissedChangeChecker checker) {
         this.cluster = cluster;
+        this.site = site;
+        this.checker = checker;
         driver = new SessionDriver(cluster, site, ReferenceData.INITIAL_OPERATOR_NAME, SessionListener.NONE);
     }
 
@@ -86,9 +91,11 @@ public final class Operator {
     }
 
     private void attemptCommand(String command, List<List<String>> rows, CompletableFuture<String> result) {
+        Runnable successRecorder = checker.beginCommand(cluster, site, command, rows);
         var _ = driver.sendQuery(Queries.runOperatorCommand(command, rows)).whenComplete((answer, failure) -> {
             if (failure == null) {
                 cluster.getRecorder().recordOccurrence("operator." + command, answer);
+                successRecorder.run();
                 pendingCommandCount--;
                 result.complete(answer);
             } else {

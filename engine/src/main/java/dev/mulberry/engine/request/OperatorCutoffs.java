@@ -1,0 +1,64 @@
+package dev.mulberry.engine.request;
+
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.CancelScopes;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
+
+/**
+ * Withdraws what was accepted before an operator gave a close or disable. That holds even if this site takes the change for a repeat of
+ * one that it has run, and for postings that it imports after the change has ended.
+ */
+public final class OperatorCutoffs {
+    public static final int FIRST_RULES_VERSION = 5;
+
+    private final ShardState state;
+    private final Withdrawals withdrawals;
+    private final CancelScopes scopes;
+    private final WithdrawalSweep sweep;
+
+    OperatorCutoffs(ShardState state, WithdrawalSweep sweep) {
+        this.state = state;
+        withdrawals = state.withdrawals();
+        scopes = withdrawals.getScopes();
+        this.sweep = sweep;
+    }
+
+    /**
+     * Covers this site's requests that may precede {@code wallNanos}, and other sites' postings that certainly do. Only a posting's own
+     * site can tell whether a later one followed the end of the change.
+     *
+     * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close
+     */
+    public void applyCutoff(int accountId, boolean cancelPostings, long wallNanos) {
+        long localLimit = Math.min(
+                state.clock().findMaxTimestampAt(wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS),
+                state.logs().getLastTimestamp(state.getLocalSite()));
+        if (accountId == Withdrawals.ALL_ACCOUNTS && !withdrawals.isExpiredByClose(localLimit)) {
+            withdrawals.expireOrdersBefore(localLimit + 1);
+        }
+        if (cancelPostings) {
+            // A node without reference time can date a change in the future.
+            long nowNanos =
+                    Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
+            scopes.addOperatorCutoff(
+                    withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS),
+                    localLimit,
+                    Math.min(wallNanos, nowNanos) - CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS);
+        }
+        sweep.startSweep(accountId);
+    }
+
+    void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.POSTED
+                && scopes.mayCoverTimestamp(event.getTimestamp())
+                && state.controls().getRulesVersion() >= FIRST_RULES_VERSION
+                && (scopes.coversLastEvent(event.getAccountId(), origin)
+                        || scopes.coversLastEvent(Withdrawals.ALL_ACCOUNTS, origin))) {
+            sweep.startSweep(event.getAccountId());
+        }
+    }
+}
