@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.check.MissedChangeChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Message;
@@ -93,7 +94,7 @@ final class ShippingBenchmark {
 
     private List<Client> startCluster() {
         cluster.getNodes().forEach(SimulatedNode::start);
-        Operator operator = new Operator(cluster, 0);
+        Operator operator = new Operator(cluster, 0, new MissedChangeChecker());
         CompletableFuture<String> loaded = operator.addInstruments(POPULATION.instrumentCount())
                 .thenCompose(_ -> operator.addAccounts(POPULATION.traderCount()));
         scheduler.runUntil(loaded::isDone, Duration.ofMinutes(1));
