@@ -33,8 +33,10 @@ of an id that it generated (`NewRequestId`), and takes no report for its answer 
 and refuses an announced duplicate as `REQUEST_ID_REUSED`.
 
 **Alternatives.** A tag of the sender in each event would also survive faults, but adds a field to ten event types, which have no optional fields.
-Refusing every announced duplicate would reject an order that a standby process had resent before its paused primary sent it. The leader therefore caches
-up to 1,024 unannounced clock ids.
+Refusing every announced duplicate would reject an order that a standby process had resent before its paused primary sent it. The leader therefore refuses
+only a duplicate of a request that it ran itself, after the account's last unannounced one.
+It first cached 1,024 unannounced ids and refused on a miss. An independent tester (a model) got `REQUEST_ID_REUSED` for an order that a standby process had filled,
+after a restart, or after 8,000 cancels of another account. An application that then uses a new id trades twice.
 A gateway first sent `RequestStarted` as soon as it lost a leader. Clients took that for a sign of life and stayed up to 0.6 s longer on a cut-off node, as `FailoverStallTest` showed.
 
 **Test.** `NewRequestIdTest` and `RequestHandleTest.anEqualOrderOfAnotherProcessWithTheSameNewIdIsNoOutcome`. The simulator's clients announce every first copy.
@@ -42,5 +44,6 @@ A gateway first sent `RequestStarted` as soon as it lost a leader. Clients took 
 **Cost.** 20 bytes each way per request, and three messages in schema version 4 and the feed. The library remembers at least 65,536 unsent ids per account.
 
 **Open.** If the connection or the leader is lost between a colliding request and its answer, its next copy is a resend, and gets the other's outcome.
+So does the request itself if a leader change or an unannounced request of the account lies between the two.
 The log is the same whichever process's copy ran, so only that tag could tell. Answering `OUTCOME_UNKNOWN` would end every request that a failover interrupts.
 A test in `ResendTest` that is expected to fail shows it.

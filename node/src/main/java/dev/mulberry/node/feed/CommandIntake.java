@@ -1,5 +1,9 @@
 package dev.mulberry.node.feed;
 
+import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.node.shard.Shard;
@@ -23,11 +27,20 @@ final class CommandIntake {
     /** The number of a command that the leader itself issued, which is in no other queue. */
     private static final long OWN_COMMAND = 0;
 
+    private enum CommandKind {
+        /** A request that {@code NewRequestId} preceded. */
+        ANNOUNCED,
+        UNANNOUNCED,
+        /** It is never announced, and equals no request that is. */
+        CANCEL
+    }
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LongArrayQueue commandNumbers = new LongArrayQueue();
     private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
-    private final LongArrayQueue newIdFlags = new LongArrayQueue();
+    private final ArrayDeque<CommandKind> kinds = new ArrayDeque<>();
     private final UnannouncedRequests unannouncedRequests = new UnannouncedRequests();
 
     private final Shard shard;
@@ -66,7 +79,7 @@ final class CommandIntake {
             senders.add(sender);
             accountIds.addLong(command.accountId());
             requestIds.addLong(command.requestId());
-            newIdFlags.addLong(command.hasNewId());
+            kinds.add(classifyCommand(command.hasNewId() == 1, commandBytes));
             shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
         }
     }
@@ -82,26 +95,27 @@ final class CommandIntake {
     }
 
     /** Call before each local event is sent, so that a gateway can tell the events of its command from another's with the same id. */
-    void onAnswer(int accountId, long requestId) {
+    void onAnswer(int accountId, long requestId, long eventIndex) {
         if (currentCommandStarted || !isApplying(accountId, requestId)) {
             return;
         }
         currentCommandStarted = true;
         if (hasNewId()) {
             getCurrentSender().addStart(getCurrentCommandNumber());
-        } else {
-            unannouncedRequests.addRequest(accountId, requestId);
+        }
+        if (kinds.element() != CommandKind.CANCEL) {
+            unannouncedRequests.recordRequest(accountId, eventIndex, hasNewId());
         }
     }
 
     /** Answers the current command, which equals a request that ran. If both had a new id, two processes have generated it. */
     void answerDuplicate(int accountId, long requestId, long firstEventIndex) {
         if (hasNewId()) {
-            if (!unannouncedRequests.containsRequest(accountId, requestId)) {
+            if (!unannouncedRequests.mayContainRequest(accountId, firstEventIndex)) {
                 getCurrentSender().addRefusal(getCurrentCommandNumber(), Reason.REQUEST_ID_REUSED);
                 return;
             }
-            onAnswer(accountId, requestId);
+            getCurrentSender().addStart(getCurrentCommandNumber());
         }
         getCurrentSender().addDuplicate(getCurrentCommandNumber(), firstEventIndex);
     }
@@ -119,7 +133,7 @@ final class CommandIntake {
             senders.remove().onCommandApplied(commandNumbers.peekLong());
             accountIds.pollLong();
             requestIds.pollLong();
-            newIdFlags.pollLong();
+            kinds.remove();
             currentCommandStarted = false;
         }
         commandNumbers.pollLong();
@@ -130,12 +144,24 @@ final class CommandIntake {
         senders.clear();
         accountIds.clear();
         requestIds.clear();
-        newIdFlags.clear();
+        kinds.clear();
+        unannouncedRequests.clear();
         currentCommandStarted = false;
     }
 
+    private CommandKind classifyCommand(boolean hasNewId, DirectBuffer command) {
+        int templateId = command.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
+                ? MessageHeaderDecoder.templateIdNullValue()
+                : header.wrap(command, 0).templateId();
+        return switch (templateId) {
+            case PostCommandDecoder.TEMPLATE_ID, AmendCommandDecoder.TEMPLATE_ID, OrderCommandDecoder.TEMPLATE_ID ->
+                hasNewId ? CommandKind.ANNOUNCED : CommandKind.UNANNOUNCED;
+            default -> CommandKind.CANCEL;
+        };
+    }
+
     private boolean hasNewId() {
-        return newIdFlags.peekLong() == 1;
+        return kinds.element() == CommandKind.ANNOUNCED;
     }
 
     private boolean hasCurrentSender() {

@@ -127,7 +127,7 @@ public final class FeedService implements ShardService {
         int postingAccountId = event.getPostingAccountId();
         activity.recordEvent(origin, index, accountId, postingAccountId);
         if (origin == shard.getNodeContext().getSite()) {
-            intake.onAnswer(accountId, event.getRequestId());
+            intake.onAnswer(accountId, event.getRequestId(), index);
         }
         for (int i = 0; i < openSubscriptions.size(); i++) {
             Subscription subscription = openSubscriptions.get(i);

@@ -1,26 +1,30 @@
 package dev.mulberry.node.feed;
 
-import dev.mulberry.engine.state.KeyHash;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
- * A cache of the requests with a clock id that ran without {@code NewRequestId}. A standby process can send such a copy before the
- * process that generated the id sends its own, which is then a repeat and no collision.
+ * Tells which requests may have run without {@code NewRequestId}. A standby process can send such a copy before the process that
+ * generated the id sends its own, which is then a repeat and no collision. Indexes are those of this site's log.
  */
 final class UnannouncedRequests {
-    private static final int CAPACITY = 1024;
-    private static final long MIN_CLOCK_ID = 1L << 50;
+    private final Long2LongHashMap lastIndexesByAccountId = new Long2LongHashMap(-1);
 
-    private final long[] keys = new long[CAPACITY];
+    /** Earlier requests ran under another leader, and the log does not say which of them were announced. */
+    private long firstObservedIndex = Long.MAX_VALUE;
 
-    void addRequest(int accountId, long requestId) {
-        if (requestId >= MIN_CLOCK_ID) {
-            long key = KeyHash.combine(accountId, requestId);
-            keys[Math.floorMod(key, CAPACITY)] = key;
+    void recordRequest(int accountId, long firstEventIndex, boolean announced) {
+        firstObservedIndex = Math.min(firstObservedIndex, firstEventIndex);
+        if (!announced) {
+            lastIndexesByAccountId.put(accountId, firstEventIndex);
         }
     }
 
-    boolean containsRequest(int accountId, long requestId) {
-        long key = KeyHash.combine(accountId, requestId);
-        return keys[Math.floorMod(key, CAPACITY)] == key;
+    boolean mayContainRequest(int accountId, long firstEventIndex) {
+        return firstEventIndex < firstObservedIndex || firstEventIndex <= lastIndexesByAccountId.get(accountId);
+    }
+
+    void clear() {
+        lastIndexesByAccountId.clear();
+        firstObservedIndex = Long.MAX_VALUE;
     }
 }

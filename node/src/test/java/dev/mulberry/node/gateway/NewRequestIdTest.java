@@ -40,12 +40,44 @@ class NewRequestIdTest extends VenueFixture {
     void aCopyThatAStandbyProcessSentFirstIsNoCollision() {
         otherProcess.buy(REQUEST_ID, 0, 10);
         venue.runMillis(40);
+
+        assertNewOrderGetsRepeatedAnswer();
+    }
+
+    @Test
+    void aCopyThatAStandbyProcessSentBeforeManyOtherRequestsIsNoCollision() {
+        for (int index = 0; index < 10_000; index++) {
+            otherProcess.buy(REQUEST_ID + index, 0, 10);
+            venue.runMillis(index % 10 == 0 ? 1 : 0);
+        }
+        venue.runMillis(40);
+
+        assertNewOrderGetsRepeatedAnswer();
+    }
+
+    @Test
+    void aCopyThatAStandbyProcessSentToAnEarlierLeaderIsNoCollision() {
+        otherProcess.buy(REQUEST_ID, 0, 10);
+        venue.runMillis(40);
+        leader.electLeader();
+        dealer.post(2, 0, 30);
+        venue.runMillis(200);
+
+        assertNewOrderGetsRepeatedAnswer();
+    }
+
+    @Test
+    void aCollisionIsDetectedAfterAResendAndAcrossACancel() {
+        venue.runMillis(20);
+        trader.buy(REQUEST_ID - 1, 0, 10);
         sendNewOrder(trader);
+        trader.cancel(REQUEST_ID + 1, 0, REQUEST_ID - 1);
+        dealer.post(2, 0, 30);
+        venue.runMillis(20);
+        sendNewOrder(otherProcess);
         venue.runMillis(20);
 
-        assertThat(trader.reasons).isEmpty();
-        assertThat(listStartedIds(trader)).containsExactly(REQUEST_ID);
-        assertThat(trader.repeatedReports).hasSize(1);
+        assertThat(otherProcess.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
     }
 
     @Test
@@ -62,6 +94,15 @@ class NewRequestIdTest extends VenueFixture {
         assertThat(otherProcess.mapMessages(
                         new RequestIdStatusDecoder(), status -> status.mayHaveRun() + " " + status.highestRequestId()))
                 .containsExactly("FALSE 7", "TRUE 7");
+    }
+
+    private void assertNewOrderGetsRepeatedAnswer() {
+        sendNewOrder(trader);
+        venue.runMillis(20);
+
+        assertThat(trader.reasons).isEmpty();
+        assertThat(listStartedIds(trader)).containsExactly(REQUEST_ID);
+        assertThat(trader.repeatedReports).hasSize(1);
     }
 
     private static void sendNewOrder(FakeClient client) {
