@@ -29,3 +29,19 @@ to a counter beside one clock id. A status query reads history, which an overloa
 
 **Open.** A first copy that is still in a stalled node or network can run after the shard has said no. Until then this run equals one without a first copy, at the client
 and at the leader. A tombstone for each refused id would close that, but needs a log entry per refusal under overload, and would bar the documented retry with the same id.
+
+## Third fix: an outdated highest id
+
+Found by an independent tester (a model). A standby session with paused reports had had one refusal. Its resend of an order that the primary process
+filled later was reported as `OVERLOADED`, because only reports raised the highest id of that first answer.
+
+An answer now clears only the refusals that preceded its query. `OVERLOADED` and `RATE_LIMIT` still use the last answer and the reports since, unless the session has a report window.
+An unanswered query is also dropped with its connection, because a node of release 0.5.0 ignores it.
+
+**Failed attempt.** Without that exception, a benchmark at twice the capacity got `OUTCOME_UNKNOWN` for 2,907 of 381,000 refused requests, against none before, and answered 15% fewer per second (one run each).
+
+**Test.** `ResendTest` and `PreviousReleaseNodeTest`.
+
+**Cost.** A query per round trip and shard while other refusals continue.
+
+**Open.** A refusal for load that overtakes the report of another process's first copy is reported as a rejection. A test in `ResendTest` that is expected to fail shows it.

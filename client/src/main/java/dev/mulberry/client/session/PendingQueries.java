@@ -64,6 +64,11 @@ final class PendingQueries {
 
     void resendQueries(FrameWriter writer) {
         retryNanosById.clear();
+        for (Query<?> query : List.copyOf(queriesById.values())) {
+            if (query.getResult().isDone()) {
+                removeQuery(query.queryId);
+            }
+        }
         queriesById.forEach((queryId, query) -> query.encodeQuery(queryId, cursors, writer));
     }
 
@@ -154,6 +159,7 @@ final class PendingQueries {
 
     private @Nullable Query<?> removeQuery(long queryId) {
         expiryNanosById.remove(queryId);
+        retryNanosById.remove(queryId);
         return queriesById.remove(queryId);
     }
 }

@@ -157,7 +157,8 @@ final class PendingRequests {
         acceptedMassCancels = new AcceptedMassCancels(nanoClock);
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         resendDetector = new ResendDetector(options);
-        verifier = new RefusalVerifier(querySender);
+        verifier = new RefusalVerifier(
+                querySender, /* canPauseReports= */ options.getReportWindowBytes() != ReportWindow.UNLIMITED);
         refusals = new RefusalReporter(resendDetector, verifier, listener);
         this.cursors = cursors;
         this.encoder = encoder;

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the venue whether a refused request has run before. Only the venue knows that of an id that another process may have sent.
  *
- * <p>One query per shard runs at a time. Its answer also clears all ids above the account's highest, so an overloaded site gets
- * few queries.
+ * <p>One query per shard runs at a time. Its answer also clears the ids above the account's highest among the refusals that
+ * preceded it. Another process may have sent the id of a later one since, which only its report shows, and reports can lag.
+ * Only refusals for load rely on reports, because an overloaded site cannot answer a query for each.
  */
 final class RefusalVerifier {
     private static final int MAX_REFUSAL_COUNT = 65_536;
@@ -35,7 +36,10 @@ final class RefusalVerifier {
         /** A query is running for the head. */
         final ArrayDeque<Refusal> queue = new ArrayDeque<>();
 
-        /** The highest id in an answer or a report. It bounds the ids that ran once {@link #hasAnswer} is set. */
+        @Nullable
+        RequestIdQuery query;
+
+        /** The highest id in an answer or a report. */
         long highestId;
 
         boolean hasAnswer;
@@ -48,9 +52,11 @@ final class RefusalVerifier {
     private final Int2ObjectHashMap<ShardRefusals> refusalsByShard = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<Request> requestsById = new Long2ObjectHashMap<>();
     private final Consumer<Query<?>> querySender;
+    private final boolean canPauseReports;
     private boolean connected;
 
-    RefusalVerifier(Consumer<Query<?>> querySender) {
+    RefusalVerifier(Consumer<Query<?>> querySender, boolean canPauseReports) {
+        this.canPauseReports = canPauseReports;
         this.querySender = querySender;
     }
 
@@ -63,7 +69,8 @@ final class RefusalVerifier {
         }
         Instrument instrument = Objects.requireNonNull(request.instrument());
         ShardRefusals shard = refusalsByShard.computeIfAbsent(instrument.shard(), unused -> new ShardRefusals());
-        if (shard.isAboveHighestId(request)) {
+        boolean isLoadRefusal = reason == Reason.OVERLOADED || reason == Reason.RATE_LIMIT;
+        if (isLoadRefusal && !canPauseReports && shard.isAboveHighestId(request)) {
             callback.onVerified(/* mayHaveRun= */ false);
         } else if (!connected
                 || requestsById.size() >= MAX_REFUSAL_COUNT
@@ -107,6 +114,8 @@ final class RefusalVerifier {
         Refusal refusal = shard.queue.element();
         RequestIdQuery query =
                 new RequestIdQuery(refusal.instrumentId(), refusal.request().requestId());
+        shard.query = query;
+        int coveredCount = shard.queue.size();
         var unused = query.getResult().whenComplete((status, failure) -> {
             if (shard.queue.isEmpty()) {
                 return;
@@ -114,11 +123,11 @@ final class RefusalVerifier {
             if (failure == null) {
                 shard.hasAnswer = true;
                 shard.highestId = Math.max(shard.highestId, status.highestRequestId());
-                completeHead(shard, status.mayHaveRun());
+                completeHead(shard, status.mayHaveRun(), coveredCount);
             } else if (failure instanceof MulberryException rejection
                     && (rejection.getReason() == Reason.UNKNOWN_INSTRUMENT
                             || rejection.getReason() == Reason.NOT_PERMITTED)) {
-                completeHead(shard, /* mayHaveRun= */ false);
+                completeHead(shard, /* mayHaveRun= */ false, /* coveredCount= */ 1);
             } else {
                 failRefusals(shard);
             }
@@ -127,12 +136,15 @@ final class RefusalVerifier {
     }
 
     /** A refusal stays in the queue during its callback, so that one which the callback adds starts no second query. */
-    private void completeHead(ShardRefusals shard, boolean mayHaveRun) {
+    private void completeHead(ShardRefusals shard, boolean mayHaveRun, int coveredCount) {
         completeRefusal(shard.queue.element(), mayHaveRun);
         shard.queue.poll();
-        while (!shard.queue.isEmpty()
-                && shard.isAboveHighestId(shard.queue.element().request())) {
-            completeRefusal(shard.queue.element(), /* mayHaveRun= */ false);
+        for (int index = 1; index < coveredCount; index++) {
+            Refusal refusal = shard.queue.peek();
+            if (refusal == null || !shard.isAboveHighestId(refusal.request())) {
+                break;
+            }
+            completeRefusal(refusal, /* mayHaveRun= */ false);
             shard.queue.poll();
         }
         if (!shard.queue.isEmpty()) {
@@ -143,6 +155,10 @@ final class RefusalVerifier {
     private void failRefusals(ShardRefusals shard) {
         List<Refusal> refusals = List.copyOf(shard.queue);
         shard.queue.clear();
+        if (shard.query != null) {
+            // It must not be sent again: a node of an earlier release would never answer it.
+            shard.query.getResult().cancel(/* mayInterruptIfRunning= */ false);
+        }
         refusals.forEach(refusal -> completeRefusal(refusal, /* mayHaveRun= */ true));
     }
 

@@ -69,6 +69,9 @@ final class FakeSite implements Connector {
     int nodeCount = nodeStates.length;
     boolean startsStreams = true;
 
+    /** Whether the nodes speak the protocol of release 0.5.0. */
+    boolean usesSchemaVersion3;
+
     /** The requests that {@code RequestIdQuery} finds. */
     final Set<Long> loggedIds = new HashSet<>();
 
@@ -210,13 +213,17 @@ final class FakeSite implements Connector {
                 input.clear();
             }
             if (output.getLength() > 0) {
-                listener.onBytes(output.getBuffer(), 0, output.getLength());
+                FrameWriter frames = usesSchemaVersion3 ? SchemaVersion3.convertFrames(output) : output;
+                listener.onBytes(frames.getBuffer(), 0, frames.getLength());
                 output.clear();
             }
         }
 
         private void handleFrame(Frame frame) {
             templateIds.add(frame.getTemplateId());
+            if (usesSchemaVersion3 && SchemaVersion3.UNKNOWN_TEMPLATE_IDS.contains(frame.getTemplateId())) {
+                return;
+            }
             switch (frame.getTemplateId()) {
                 case LogonDecoder.TEMPLATE_ID -> answerLogon();
                 case HeartbeatDecoder.TEMPLATE_ID -> sendMessage(new HeartbeatEncoder(), heartbeat -> {});

@@ -47,6 +47,16 @@ class QueryLifecycleTest extends SessionFixture {
     }
 
     @Test
+    void queryThatTimesOutBeforeItsRetryIsNotSentAgain() {
+        startSession(OPTIONS.withRequestTimeout(Duration.ofMillis(50)));
+        core.sendQuery(query);
+        rejectQuery(Reason.UNAVAILABLE);
+
+        assertThat(query.getResult()).isCompletedExceptionally();
+        assertThat(site.getActive().templateIds).containsOnlyOnce(DigestQueryDecoder.TEMPLATE_ID);
+    }
+
+    @Test
     void endedSubscriptionIsReleasedWithoutAnotherUpdate() {
         startSession(OPTIONS);
         Query<Void> subscription = Queries.subscribeToBook(BOND, 1, Duration.ofSeconds(1), book -> {});

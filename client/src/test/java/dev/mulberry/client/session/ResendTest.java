@@ -145,6 +145,24 @@ class ResendTest extends SessionFixture {
         assertEvents("RATE_LIMIT 1", "OUTCOME_UNKNOWN 2", "RATE_LIMIT 3");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"UNAVAILABLE", "NOT_CAUGHT_UP", "DISK_FULL", "NOT_PERMITTED"})
+    void aRefusedResendIsUnknownWhileTheReportOfItsFirstCopyIsDelayed(Reason reason) {
+        assertUnreportedResendIsUnknown(OPTIONS, reason);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RATE_LIMIT", "OVERLOADED"})
+    void aResendThatIsRefusedForLoadIsUnknownIfReportsCanBePaused(Reason reason) {
+        assertUnreportedResendIsUnknown(OPTIONS.withReportWindow(8192), reason);
+    }
+
+    @ExpectedToFail("a refusal for load relies on an earlier answer of the shard and on the reports since")
+    @Test
+    void aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed() {
+        assertUnreportedResendIsUnknown(OPTIONS, Reason.OVERLOADED);
+    }
+
     @Test
     void refusalsOfARisingCounterShareOneQuery() {
         site.loggedIds.add(10L);
@@ -201,6 +219,19 @@ class ResendTest extends SessionFixture {
         }
 
         assertEvents("CANCEL_PENDING 2");
+    }
+
+    /** Another process runs id 2 after this session's first query. */
+    private void assertUnreportedResendIsUnknown(SessionOptions options, Reason reason) {
+        startSession(options);
+        sendAndRefuseOrder(1);
+        advanceMillis(5);
+        site.loggedIds.add(2L);
+        sendOrder(2);
+        site.getActive().sendRejection(2, reason);
+        advanceMillis(5);
+
+        assertEvents("RATE_LIMIT 1", "OUTCOME_UNKNOWN 2");
     }
 
     private void sendAndRefuseOrder(long requestId) {
