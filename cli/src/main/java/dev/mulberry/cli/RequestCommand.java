@@ -72,11 +72,12 @@ abstract class RequestCommand extends SessionCommand {
         if (isFinal) {
             requireKnownTarget(handle.getOutcome().join(), resolution);
         } else if (request.isCancel()) {
-            printNote(
-                    reports.isEmpty()
-                            ? "The cancel is pending: "
-                                    + handle.getFirstAnswer().join().detail() + "."
-                            : "The cancel is accepted at this site and becomes final when the other sites answer.");
+            String detail = reports.isEmpty()
+                    ? handle.getFirstAnswer().join().detail()
+                    : "it is accepted at this site and becomes final when the other sites answer";
+            throw new MulberryException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "cancel " + request.requestId() + " is not final after " + waitSeconds + " s: " + detail);
         } else {
             throw new MulberryException(
                     Reason.OUTCOME_UNKNOWN,
