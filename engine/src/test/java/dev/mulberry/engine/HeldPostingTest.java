@@ -60,6 +60,24 @@ class HeldPostingTest extends ThreeSiteFixture {
                 .containsExactly(CANCEL_ID + 2);
     }
 
+    @Test
+    void otherMassCancelsThatArriveAtTheHealEndOnlyThePostingsThatPrecedeThem() {
+        cancelAll(a, CANCEL_ID - 1);
+        cancelAll(a, CANCEL_ID);
+        venue.advance(5000);
+        c.offer(CANCEL_ID + 1, 90);
+        for (int index = 2; index < 20; index++) {
+            cancelAll(a, CANCEL_ID + index);
+        }
+        postAndCancelAll(CANCEL_ID + 20);
+
+        healAndBuyEverywhere();
+
+        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10))
+                .singleElement()
+                .matches(quota -> quota.requestId() == CANCEL_ID + 20 && quota.filled() == 15);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void heldPostingIsCancelledByARetirementOrTheNextMassCancel(boolean isRetired) {

@@ -31,7 +31,7 @@ public final class CancelScopes extends RequestRows {
     /** Two clocks that may stamp differ by no more, so an event that is stamped later than this was accepted later. */
     public static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
 
-    /** The first slots hold the latest mass cancels, newest first. */
+    /** The first slots hold the latest mass cancels. Only the one in slot 0 can be provisional. */
     private static final int RECENT_SLOT_COUNT = 8;
 
     /** Each further slot merges the older mass cancels that one set of sites has logged. One that all have logged needs none. */
@@ -70,6 +70,8 @@ public final class CancelScopes extends RequestRows {
 
     /** The latest mass cancel that this site logged for another site, and not for a client. */
     private static final int EARLY_COPY_ID = LAYOUT.addLong();
+
+    private static final MergedCopyCounts MERGED_COPY_COUNTS = new MergedCopyCounts(LAYOUT);
 
     private final OriginLogs logs;
     private final Membership membership;
@@ -120,27 +122,28 @@ public final class CancelScopes extends RequestRows {
 
     /** Applies the mass cancel that is the last event of {@code origin}. */
     public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
-        prependMassCancel(scope, origin, requestId, ageMillis, RECENT_SLOT_COUNT - 1);
-        coverKnownEvents(scope, origin);
+        insertMassCancel(scope, origin, requestId, computeLimit(origin, ageMillis), 0, RECENT_SLOT_COUNT - 1);
+        coverKnownEvents(scope, origin, 0);
     }
 
-    private void prependMassCancel(int scope, int origin, long requestId, long ageMillis, int evictedSlot) {
-        // A sweep may be unfinished, so this must lower no cut-off.
-        finalizeCutoffs(scope, Long.MAX_VALUE);
+    private void insertMassCancel(int scope, int origin, long requestId, long limit, int slot, int evictedSlot) {
         mergeRecent(scope, evictedSlot);
-        long limit = computeLimit(origin, ageMillis);
-        prependRecent(scope, evictedSlot, SLOT_IDS, requestId);
-        prependRecent(scope, evictedSlot, SLOT_LIMITS, limit);
+        insertCell(scope, SLOT_IDS + slot, evictedSlot - slot, requestId);
+        insertCell(scope, SLOT_LIMITS + slot, evictedSlot - slot, limit);
         highestLimit.set(Math.max(highestLimit.get(), limit));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            prependRecent(scope, evictedSlot, getCopyColumns(site), site == origin ? logs.getLastIndex(origin) : 0);
+            insertCell(
+                    scope,
+                    getCopyColumns(site) + slot,
+                    evictedSlot - slot,
+                    site == origin ? logs.getLastIndex(origin) : 0);
         }
     }
 
-    private void coverKnownEvents(int scope, int origin) {
+    private void coverKnownEvents(int scope, int origin, int slot) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long throughTimestamp = Math.min(table.get(scope, SLOT_LIMITS), logs.getLastTimestamp(site));
-            raiseCutoff(scope, site, throughTimestamp, origin, table.get(scope, SLOT_IDS));
+            long throughTimestamp = Math.min(table.get(scope, SLOT_LIMITS + slot), logs.getLastTimestamp(site));
+            raiseCutoff(scope, site, throughTimestamp, origin, table.get(scope, SLOT_IDS + slot));
         }
     }
 
@@ -150,25 +153,36 @@ public final class CancelScopes extends RequestRows {
      * @param minTimestamp the earliest timestamp of such a copy
      */
     public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
-        prependMassCancel(scope, origin, requestId, ageMillis, findEarliestRecent(scope));
-        table.set(scope, FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
-        table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
-        coverKnownEvents(scope, origin);
+        long limit = computeLimit(origin, ageMillis);
+        // One with a lower limit does not cover the held postings, so their decision stays open.
+        int slot = table.get(scope, FINAL_LIMIT) != 0 && limit < table.get(scope, SLOT_LIMITS) ? 1 : 0;
+        if (slot == 0) {
+            // A sweep may be unfinished, so this must lower no cut-off.
+            finalizeCutoffs(scope, Long.MAX_VALUE);
+            table.set(scope, FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
+            table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
+        }
+        int evictedSlot = findEarliestRecent(scope, slot);
+        countMissingCopies(scope, evictedSlot);
+        insertMassCancel(scope, origin, requestId, limit, slot, evictedSlot);
+        coverKnownEvents(scope, origin, slot);
     }
 
-    /** Covers this site's log through {@code timestamp}, for the latest mass cancel of {@code scope}. */
-    public void coverLocalEvents(int scope, long timestamp) {
-        raiseCutoff(
-                scope,
-                localSite,
-                Math.min(timestamp, logs.getLastTimestamp(localSite)),
-                findOrigin(scope, 0),
-                table.get(scope, SLOT_IDS));
+    /** Covers this site's log through {@code timestamp}, for the mass cancel {@code requestId} of {@code origin}. */
+    public void coverLocalEvents(int scope, int origin, long requestId, long timestamp) {
+        raiseCutoff(scope, localSite, Math.min(timestamp, logs.getLastTimestamp(localSite)), origin, requestId);
     }
 
-    /** Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy. */
-    public void addRepeat(int scope, int origin, long requestId, long limit) {
+    /**
+     * Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy.
+     *
+     * @param appliedLimit the limit of the copy that this site applied first, or at most 0 if it is unknown
+     */
+    public void addRepeat(int scope, int origin, long requestId, long limit, long appliedLimit) {
         recordCopy(scope, origin, requestId);
+        if (!hasRecentId(scope, requestId)) {
+            MERGED_COPY_COUNTS.addToCount(table, scope, origin, appliedLimit, -1);
+        }
         if (isProvisional(scope, requestId)) {
             table.set(scope, EARLIEST_LIMIT, Math.min(table.get(scope, EARLIEST_LIMIT), limit));
         }
@@ -232,7 +246,9 @@ public final class CancelScopes extends RequestRows {
 
     /** Raises the cut-off of {@code site} if a mass cancel covers its last event, and returns whether one does. */
     public boolean coverLastEvent(int scope, int site) {
-        return coverBySlots(scope, site, SLOT_COUNT);
+        boolean hasAppliedMerged =
+                scope != NO_ROW && MERGED_COPY_COUNTS.hasAppliedAll(table, scope, site, logs.getLastTimestamp(site));
+        return coverBySlots(scope, site, hasAppliedMerged ? RECENT_SLOT_COUNT : SLOT_COUNT);
     }
 
     /** Likewise for the recent mass cancels alone, whose ids are exact. */
@@ -377,13 +393,30 @@ public final class CancelScopes extends RequestRows {
     }
 
     /** A site with a backlog can apply a mass cancel before it imports any number of older ones. */
-    private int findEarliestRecent(int scope) {
-        int earliest = 0;
-        for (int slot = 1; slot < RECENT_SLOT_COUNT; slot++) {
+    private int findEarliestRecent(int scope, int firstSlot) {
+        int earliest = firstSlot;
+        for (int slot = firstSlot + 1; slot < RECENT_SLOT_COUNT; slot++) {
             earliest =
                     table.get(scope, SLOT_LIMITS + slot) <= table.get(scope, SLOT_LIMITS + earliest) ? slot : earliest;
         }
         return earliest;
+    }
+
+    private void countMissingCopies(int scope, int evictedSlot) {
+        if (table.get(scope, SLOT_IDS + evictedSlot) == 0) {
+            return;
+        }
+        long limit = table.get(scope, SLOT_LIMITS + evictedSlot);
+        long mergedLimit = 0;
+        for (int slot = RECENT_SLOT_COUNT; slot < SLOT_COUNT; slot++) {
+            mergedLimit = Math.max(mergedLimit, table.get(scope, SLOT_LIMITS + slot));
+        }
+        MERGED_COPY_COUNTS.restartIfPaused(table, scope, limit - MAX_CLOCK_DIFFERENCE_NANOS, mergedLimit);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (!hasImportedCopy(scope, site, evictedSlot)) {
+                MERGED_COPY_COUNTS.addToCount(table, scope, site, limit, 1);
+            }
+        }
     }
 
     private void mergeRecent(int scope, int oldest) {
@@ -391,7 +424,7 @@ public final class CancelScopes extends RequestRows {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             origins |= table.get(scope, getCopyColumns(site) + oldest) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
         }
-        int slot = oldest + origins;
+        int slot = RECENT_SLOT_COUNT - 1 + origins;
         if (origins != Sites.EMPTY_SET && slot < SLOT_COUNT) {
             table.set(scope, SLOT_IDS + slot, table.get(scope, SLOT_IDS + oldest));
             raiseCell(scope, SLOT_LIMITS + slot, table.get(scope, SLOT_LIMITS + oldest));
@@ -401,8 +434,8 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    private void prependRecent(int scope, int evictedSlot, int firstColumn, long value) {
-        for (int column = firstColumn + evictedSlot; column > firstColumn; column--) {
+    private void insertCell(int scope, int firstColumn, int shiftedCellCount, long value) {
+        for (int column = firstColumn + shiftedCellCount; column > firstColumn; column--) {
             table.set(scope, column, table.get(scope, column - 1));
         }
         table.set(scope, firstColumn, value);

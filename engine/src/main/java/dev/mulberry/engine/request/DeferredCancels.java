@@ -28,6 +28,9 @@ final class DeferredCancels {
     /** The event of an unsolicited mass cancel, which has already taken effect at this site. */
     static final int KIND_ACCOUNT_WITHDRAWAL = 4;
 
+    /** Another site's mass cancel that was sent ahead of its event. */
+    static final int KIND_EARLY_MASS_CANCEL = 5;
+
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
     private static final int INSTRUMENT_ID = 3;
@@ -59,7 +62,7 @@ final class DeferredCancels {
     private final RowQueue queue;
     private final RowMeter meter;
 
-    /** An index of the mass cancels in {@link #queue}, by scope and request id. */
+    /** An index of the mass cancels in {@link #queue}, by scope and request id. The id of an early one is negated. */
     private final KeyedRows massCancelIds;
 
     DeferredCancels(ShardState state) {
@@ -80,7 +83,7 @@ final class DeferredCancels {
         return queue.getCount();
     }
 
-    void append(int kind, Request cancel) {
+    private int appendRow(int kind, Request cancel) {
         meter.addRows(cancel.accountId, 1);
         int row = queue.append(kind);
         queue.set(row, ACCOUNT_ID, cancel.accountId);
@@ -88,6 +91,11 @@ final class DeferredCancels {
         queue.set(row, INSTRUMENT_ID, cancel.instrumentId);
         queue.set(row, TARGET_REQUEST_ID, cancel.targetRequestId);
         queue.set(row, AGE_MILLIS, cancel.ageMillis);
+        return row;
+    }
+
+    void append(int kind, Request cancel) {
+        int row = appendRow(kind, cancel);
         if (controls.getRulesVersion() >= DEFERRAL_AGE_RULES_VERSION) {
             queue.set(row, ACCEPTANCE_TIMESTAMP, readHybridTime());
             queue.set(row, LATEST_ACCEPTANCE_NANOS, clock.getLatestTimeNanos());
@@ -102,10 +110,23 @@ final class DeferredCancels {
         }
     }
 
+    void appendEarlyMassCancel(Request cancel, long acceptanceTimestamp) {
+        int row = appendRow(KIND_EARLY_MASS_CANCEL, cancel);
+        queue.set(row, ACCEPTANCE_TIMESTAMP, acceptanceTimestamp);
+        queue.set(row, DEFERRAL_CLOCK, HYBRID_CLOCK);
+        massCancelIds.insertRow(RequestRows.packIds(cancel.accountId, cancel.instrumentId), -cancel.requestId);
+    }
+
+    /** Returns whether any copy of the mass cancel is queued, early or a client's. */
+    boolean containsCopy(int accountId, long requestId, int instrumentId) {
+        return findMassCancelRow(accountId, requestId, instrumentId) != NO_ROW
+                || findMassCancelRow(accountId, -requestId, instrumentId) != NO_ROW;
+    }
+
     /** Returns whether {@code request} will be a repeat once the queued mass cancels have run. */
     boolean containsMassCancel(Request request) {
-        return findMassCancelRow(request, request.instrumentId) != NO_ROW
-                || findMassCancelRow(request, ALL_INSTRUMENTS) != NO_ROW;
+        return findMassCancelRow(request.accountId, request.requestId, request.instrumentId) != NO_ROW
+                || findMassCancelRow(request.accountId, request.requestId, ALL_INSTRUMENTS) != NO_ROW;
     }
 
     /** Moves the oldest cancel into {@code cancel} and returns its kind. Its age then includes the deferral. */
@@ -120,17 +141,21 @@ final class DeferredCancels {
         cancel.ageMillis = Math.min(queue.get(row, AGE_MILLIS), Long.MAX_VALUE - deferralMillis) + deferralMillis;
         meter.addRows(cancel.accountId, -1);
         int kind = (int) queue.removeHead();
-        int idRow = isMassCancel(kind) ? findMassCancelRow(cancel, cancel.instrumentId) : NO_ROW;
+        boolean isEarly = kind == KIND_EARLY_MASS_CANCEL;
+        int idRow = isEarly || isMassCancel(kind)
+                ? findMassCancelRow(
+                        cancel.accountId, isEarly ? -cancel.requestId : cancel.requestId, cancel.instrumentId)
+                : NO_ROW;
         if (idRow != NO_ROW) {
             massCancelIds.deleteRow(idRow);
         }
         return kind;
     }
 
-    private int findMassCancelRow(Request request, int instrumentId) {
+    private int findMassCancelRow(int accountId, long requestId, int instrumentId) {
         return massCancelIds.getCount() == 0
                 ? NO_ROW
-                : massCancelIds.findRow(RequestRows.packIds(request.accountId, instrumentId), request.requestId);
+                : massCancelIds.findRow(RequestRows.packIds(accountId, instrumentId), requestId);
     }
 
     private static boolean isMassCancel(int kind) {

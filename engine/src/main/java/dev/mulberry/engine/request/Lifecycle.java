@@ -134,13 +134,20 @@ public final class Lifecycle {
 
     /** Returns whether {@link #applyEarlyMassCancel} may have an effect. */
     public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
-        return massCancels.needsEarlyCopy(accountId, requestId, instrumentId) && deferredCancels.getCount() == 0;
+        return massCancels.needsEarlyCopy(accountId, requestId, instrumentId)
+                && !deferredCancels.containsCopy(accountId, requestId, instrumentId);
     }
 
-    /** Acts on another site's mass cancel before its event arrives. A shard that can log no event fills nothing, and is sent it again. */
+    /** Acts on another site's mass cancel before its event arrives. It is logged before the next fill. */
     public void applyEarlyMassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {
-        if (log.canAppend() && acceptanceTimestamp > 0 && needsEarlyMassCancel(accountId, requestId, instrumentId)) {
-            massCancels.logEarlyCopy(request.reset(accountId, requestId, instrumentId, 0), acceptanceTimestamp);
+        if (acceptanceTimestamp <= 0 || !needsEarlyMassCancel(accountId, requestId, instrumentId)) {
+            return;
+        }
+        request.reset(accountId, requestId, instrumentId, 0);
+        if (log.canAppend() && deferredCancels.getCount() == 0) {
+            massCancels.logEarlyCopy(request, acceptanceTimestamp);
+        } else if (deferredCancels.getCount() < state.settings().maxLiveRows()) {
+            deferredCancels.appendEarlyMassCancel(request, acceptanceTimestamp);
         }
     }
 

@@ -96,6 +96,11 @@ public final class MassCancels {
     /** Logs another site's mass cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
     void logEarlyCopy(Request request, long acceptanceTimestamp) {
         request.ageMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, readHybridTime() - acceptanceTimestamp));
+        logEarlyCopy(request);
+    }
+
+    /** Likewise for a {@code request} that has its age. */
+    void logEarlyCopy(Request request) {
         logRequest(request, /* afterReconnection= */ false);
         scopes.markEarlyCopy(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
     }
@@ -149,7 +154,8 @@ public final class MassCancels {
 
     private void addCopy(int scope, int origin, long requestId, long ageMillis) {
         if (datesFromEarliestCopy()) {
-            scopes.addRepeat(scope, origin, requestId, computeLocalLimit(origin, ageMillis));
+            long appliedLimit = ids.findLimit(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
+            scopes.addRepeat(scope, origin, requestId, computeLocalLimit(origin, ageMillis), appliedLimit);
         } else {
             scopes.addCopy(scope, origin, requestId, ageMillis);
         }
@@ -178,11 +184,12 @@ public final class MassCancels {
     private void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
         if (datesFromEarliestCopy()) {
             scopes.addPossibleRepeat(scope, origin, requestId, ageMillis, findEarliestMissingCopy(origin, requestId));
-            scopes.coverLocalEvents(scope, computeLocalLimit(origin, ageMillis));
+            scopes.coverLocalEvents(scope, origin, requestId, computeLocalLimit(origin, ageMillis));
         } else {
             scopes.addMassCancel(scope, origin, requestId, ageMillis);
         }
-        ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
+        long limit = datesFromEarliestCopy() ? scopes.computeLimit(origin, ageMillis) : 0;
+        ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), limit);
     }
 
     /** A session that outlives an upgrade repeats a mass cancel of the older rules, which keeps its meaning. */

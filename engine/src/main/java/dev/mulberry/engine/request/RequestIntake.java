@@ -176,6 +176,11 @@ public final class RequestIntake {
                 lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ false);
             case DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION ->
                 lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ true);
+            case DeferredCancels.KIND_EARLY_MASS_CANCEL -> {
+                if (lifecycle.needsEarlyMassCancel(request.accountId, request.requestId, request.instrumentId)) {
+                    lifecycle.getMassCancels().logEarlyCopy(request);
+                }
+            }
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
                 lifecycle.getMassCancels().logWithdrawal(request.accountId);
             default -> lifecycle.getCancels().runRemoteCancel(request);

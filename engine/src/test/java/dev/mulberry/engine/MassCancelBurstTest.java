@@ -1,0 +1,94 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.PostingState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a scope, which merges all but a few mass cancels, with a list of all of them. */
+class MassCancelBurstTest extends ThreeSiteFixture {
+    private static final long MAX_LEAD_NANOS = 1_000_000_000;
+
+    private record Posting(long timestamp, Set<Long> appliedMassCancelIds) {}
+
+    private final List<Event> massCancels = new ArrayList<>();
+    private final Map<Long, Posting> postingsById = new HashMap<>();
+    private long lastRequestId;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void noSiteOffersAPostingThatAnAppliedMassCancelCovers(int seed) {
+        Random random = new Random(seed);
+        for (int step = 0; step < 400; step++) {
+            TestSite site = venue.getSite(random.nextInt(3));
+            switch (random.nextInt(12)) {
+                case 0 -> venue.setIsolated(site.site, random.nextInt(3) == 0);
+                case 1 -> sendMassCancels(site, random.nextBoolean() ? 1 : 1 + random.nextInt(14));
+                case 2 -> sendAhead(site, 1 + random.nextInt(14));
+                case 3, 4, 5 -> postOffer(site);
+                case 6 -> venue.advance(random.nextInt(2000));
+                default -> venue.advance(20);
+            }
+            venue.getSites().forEach(this::assertNoCoveredPostingIsActive);
+        }
+    }
+
+    private void sendMassCancels(TestSite site, int massCancelCount) {
+        for (int index = 0; index < massCancelCount; index++) {
+            site.commit(site.commands.writeMassCancel(DEALER, ++lastRequestId, ALL_INSTRUMENTS));
+            massCancels.add(site.findEvents(EventType.MASS_CANCELLED).getLast());
+        }
+    }
+
+    private void sendAhead(TestSite site, int copyCount) {
+        for (Event event : massCancels.subList(Math.max(0, massCancels.size() - copyCount), massCancels.size())) {
+            site.commit(site.commands.writeEarlyMassCancel(
+                    DEALER, event.getRequestId(), ALL_INSTRUMENTS, event.getTimestamp()));
+        }
+    }
+
+    private void postOffer(TestSite site) {
+        site.offer(++lastRequestId, 90);
+        Set<Long> appliedIds = massCancels.stream()
+                .map(Event::getRequestId)
+                .filter(id -> isApplied(site, id))
+                .collect(Collectors.toSet());
+        postingsById.put(
+                lastRequestId,
+                new Posting(site.findEvents(EventType.POSTED).getLast().getTimestamp(), appliedIds));
+    }
+
+    private void assertNoCoveredPostingIsActive(TestSite site) {
+        for (PostingQuota quota : site.engine.getPostingQuotas(INSTRUMENT, 0, 1000)) {
+            Posting posting = Objects.requireNonNull(postingsById.get(quota.requestId()));
+            if (quota.state() == PostingState.ACTIVE) {
+                assertThat(massCancels)
+                        .as("mass cancels that cover %s at site %d", quota, site.site)
+                        .noneMatch(event -> posting.timestamp() <= event.getTimestamp() + MAX_LEAD_NANOS
+                                && !posting.appliedMassCancelIds().contains(event.getRequestId())
+                                && isApplied(site, event.getRequestId()));
+            }
+        }
+    }
+
+    private static boolean isApplied(TestSite site, long massCancelId) {
+        return !site.engine.needsEarlyMassCancel(DEALER, massCancelId, ALL_INSTRUMENTS);
+    }
+}
