@@ -54,10 +54,9 @@ final class WithdrawalChecker {
         /** The sequence number at which the site first applied each mass cancel. */
         final Map<MassCancel, Long> sequencesByMassCancel = new LinkedHashMap<>();
 
-        final Map<MassCancel, Long> timestampsByMassCancel = new HashMap<>();
-        final Map<MassCancel, Long> ageMillisByMassCancel = new HashMap<>();
+        /** The sources of the copies that the site has applied, in that order. */
+        final Map<MassCancel, Set<Copy>> sourcesByMassCancel = new HashMap<>();
 
-        final Map<MassCancel, Long> earliestLimitsByMassCancel = new HashMap<>();
         final Map<MassCancel, Deferral> deferralsByMassCancel = new HashMap<>();
 
         long closeSequence;
@@ -194,10 +193,8 @@ final class WithdrawalChecker {
     private void checkNotCovered(View view, RequestKey target, int scopeAccountId, CommittedEvent committed) {
         for (MassCancel massCancel : view.sequencesByMassCancel.keySet()) {
             if (massCancel.hasScope(scopeAccountId, committed.event().getInstrumentId())) {
-                boolean wasLive = precedesApplication(getStart(target), massCancel)
-                        && getStart(target).timestamp() - view.timestampsByMassCancel.getOrDefault(massCancel, 0L)
-                                <= computeMaxLeadNanos(view, massCancel, getStart(target))
-                        && !followsEarliestCopy(view, massCancel, target);
+                boolean wasLive =
+                        precedesApplication(getStart(target), massCancel) && isWithinLimit(view, massCancel, target);
                 boolean wasInFlight =
                         scopeAccountId != ALL_ACCOUNTS && requests.precedesInSession(target, massCancel.requestId());
                 require(!wasLive && !wasInFlight, "%s follows %s, which covers %s", committed, massCancel, target);
@@ -206,10 +203,12 @@ final class WithdrawalChecker {
     }
 
     /** A site that has applied a repeat first resumes a held posting once it has applied the earlier copy. */
-    private boolean followsEarliestCopy(View view, MassCancel massCancel, RequestKey target) {
-        return target.requestId() > massCancel.requestId()
-                && getStart(target).timestamp()
-                        > view.earliestLimitsByMassCancel.getOrDefault(massCancel, Long.MAX_VALUE);
+    private boolean isWithinLimit(View view, MassCancel massCancel, RequestKey target) {
+        Start start = getStart(target);
+        boolean mayBeHeld = massCancel.accountId() != ALL_ACCOUNTS && target.requestId() > massCancel.requestId();
+        return view.sourcesByMassCancel.getOrDefault(massCancel, Set.of()).stream()
+                .limit(mayBeHeld ? Long.MAX_VALUE : 1)
+                .allMatch(copy -> start.timestamp() - copy.timestamp() <= computeMaxLeadNanos(massCancel, copy, start));
     }
 
     private static long computeAcceptanceTimestamp(Event massCancel) {
@@ -225,12 +224,12 @@ final class WithdrawalChecker {
     }
 
     /** An age spares only what started after the client had received the acceptance or, for a deferral, had sent the mass cancel. */
-    private long computeMaxLeadNanos(View view, MassCancel massCancel, Start start) {
+    private long computeMaxLeadNanos(MassCancel massCancel, Copy copy, Start start) {
         RequestKey key = new RequestKey(massCancel.accountId(), massCancel.requestId());
         Map<RequestKey, Long> sequences =
                 deferredMassCancels.contains(massCancel) ? sendSequences : acceptanceSequences;
         boolean followsAcceptance = start.sequence() > sequences.getOrDefault(key, Long.MAX_VALUE);
-        long ageMillis = followsAcceptance ? view.ageMillisByMassCancel.getOrDefault(massCancel, 0L) : 0;
+        long ageMillis = followsAcceptance ? copy.ageMillis() : 0;
         return MAX_LEAD_NANOS - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     }
 
@@ -262,14 +261,10 @@ final class WithdrawalChecker {
     }
 
     private void addMassCancel(ViewKey viewKey, Event event, MassCancel massCancel) {
-        Copy copy = findSourceCopy(massCancel, event);
-        getView(viewKey).timestampsByMassCancel.putIfAbsent(massCancel, copy.timestamp());
-        getView(viewKey).ageMillisByMassCancel.putIfAbsent(massCancel, copy.ageMillis());
-        if (massCancel.accountId() != ALL_ACCOUNTS) {
-            getView(viewKey)
-                    .earliestLimitsByMassCancel
-                    .merge(massCancel, computeAcceptanceTimestamp(event) + MAX_LEAD_NANOS, Math::min);
-        }
+        getView(viewKey)
+                .sourcesByMassCancel
+                .computeIfAbsent(massCancel, _ -> new LinkedHashSet<>())
+                .add(findSourceCopy(massCancel, event));
         firstSequencesByMassCancel.putIfAbsent(massCancel, ++sequence);
         getView(viewKey).sequencesByMassCancel.putIfAbsent(massCancel, sequence);
     }
