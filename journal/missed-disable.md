@@ -12,4 +12,8 @@ Disables now also precede a resume of the same version, which could have filled 
 
 **Test.** `OperatorChangeScenarioTest`, `OperatorChangeChecker`.
 
-**Cost.** One field in the control schema. It applies from rules version 5.
+**Cost.** One field in the control schema.
+
+The fix first waited for rules version 5, so an upgraded site still filled such orders during an upgrade (`RulesUpgradeScenarioTest`). It now
+applies under any rules. A site of release 0.5.0 does not say which changes its events follow, so a missed disable may also cancel that
+site's later postings. That is preferred to a fill for a disabled account.

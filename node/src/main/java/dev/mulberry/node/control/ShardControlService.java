@@ -25,9 +25,6 @@ final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Sites of earlier rules do not say which changes their events follow, so a late disable could cancel later postings. */
-    private static final int MISSED_DISABLE_RULES_VERSION = 5;
-
     private final Shard shard;
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
@@ -127,7 +124,7 @@ final class ShardControlService implements ShardService {
     private void proposeDisables(ReferenceData data, ShardEngine engine) {
         Map<Integer, Boolean> differences =
                 findDifferences(data.getDisabledAccountIds(), engine.getDisabledAccountIds());
-        if (engine.getRulesVersion() >= MISSED_DISABLE_RULES_VERSION && engine.getControlVersion() > 0) {
+        if (engine.getControlVersion() > 0) {
             data.getAccountIdsDisabledAfter(engine.getControlVersion())
                     .filter(accountId -> !data.isDisabled(accountId))
                     .forEach(accountId -> {

@@ -10,6 +10,7 @@ import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,22 @@ class RulesUpgradeScenarioTest extends Scenario {
         startCluster(simulation);
 
         assertRulesVersion(MAX_RULES_VERSION, "a", "b", "c");
+    }
+
+    @Test
+    void missedDisableRunsBeforeEverySiteIsUpgraded() {
+        Fault oldRelease = startUpgradeExceptOn("c4");
+        Fault cut = dropMessages(Links.around("b"));
+        postOffer(connectDealer("b"), 90);
+        runCommand("a", "accounts.disable", "dealer-1");
+        runCommand("a", "accounts.enable", "dealer-1");
+        cut.heal();
+        runForMillis(4_000);
+        long postingCount = getEngine("b").getPostingCount();
+        oldRelease.heal();
+        runForMillis(2_500);
+
+        assertThat(postingCount).isZero();
     }
 
     @Test
