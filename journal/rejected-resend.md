@@ -45,3 +45,15 @@ An unanswered query is also dropped with its connection, because a node of relea
 **Cost.** A query per round trip and shard while other refusals continue.
 
 **Open.** A refusal for load that overtakes the report of another process's first copy is reported as a rejection. A test in `ResendTest` that is expected to fail shows it.
+
+## Fourth fix: queries deepened an overload
+
+Found by the same tester. With 4,000 sessions, 64 shards and counter ids, an overloaded site got a query per session and shard at once. Over a million requests ended
+as `OUTCOME_UNKNOWN`, against 7,000 without queries, and the site filled a third less.
+
+A session now has one query in flight, and its shards take turns. If one fails, all waiting refusals are unknown. The same run then had 98,000 unknown outcomes, and filled no less than without queries.
+
+**Test.** `ResendTest.refusalsInManyShardsHaveOneQueryInFlight`.
+
+**Cost.** A session's first refusal in each shard waits for the others. In that run, with nodes and generator on four CPUs, the p99 of the first response was 26 s, against 4 s without queries.
+Ids from `nextRequestId()` need no query.

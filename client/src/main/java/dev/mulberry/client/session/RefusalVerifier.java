@@ -7,6 +7,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the venue whether a refused request has run before. Only the venue knows that of an id that another process may have sent.
  *
- * <p>One query per shard runs at a time. Its answer also clears the ids above the account's highest among the refusals that
+ * <p>One query runs at a time, and shards take turns. Its answer also clears the ids above the account's highest among the refusals that
  * preceded it. Another process may have sent the id of a later one since, which only its report shows, and reports can lag.
  * Only refusals for load rely on reports, because an overloaded site cannot answer a query for each.
  */
@@ -33,11 +34,7 @@ final class RefusalVerifier {
     private record Refusal(Request request, int instrumentId, Callback callback) {}
 
     private static final class ShardRefusals {
-        /** A query is running for the head. */
         final ArrayDeque<Refusal> queue = new ArrayDeque<>();
-
-        @Nullable
-        RequestIdQuery query;
 
         /** The highest id in an answer or a report. */
         long highestId;
@@ -53,6 +50,11 @@ final class RefusalVerifier {
     private final Long2ObjectHashMap<Request> requestsById = new Long2ObjectHashMap<>();
     private final Consumer<Query<?>> querySender;
     private final boolean canPauseReports;
+
+    /** The shards that have refusals. {@link #runningQuery} concerns the first refusal of the head. */
+    private final ArrayDeque<ShardRefusals> waitingShards = new ArrayDeque<>();
+
+    private @Nullable RequestIdQuery runningQuery;
     private boolean connected;
 
     RefusalVerifier(Consumer<Query<?>> querySender, boolean canPauseReports) {
@@ -80,8 +82,9 @@ final class RefusalVerifier {
             requestsById.put(request.requestId(), request);
             shard.queue.add(new Refusal(request, instrument.id(), callback));
             if (shard.queue.size() == 1) {
-                sendQuery(shard);
+                waitingShards.add(shard);
             }
+            sendNextQuery();
         }
     }
 
@@ -105,59 +108,68 @@ final class RefusalVerifier {
     /** The next connection may take long, or reach another site, whose answers say nothing of this one. */
     void onDisconnected() {
         connected = false;
-        List<ShardRefusals> shards = List.copyOf(refusalsByShard.values());
         refusalsByShard.clear();
-        shards.forEach(this::failRefusals);
+        failRefusals();
     }
 
-    private void sendQuery(ShardRefusals shard) {
+    private void sendNextQuery() {
+        ShardRefusals shard = waitingShards.peek();
+        if (runningQuery != null || shard == null) {
+            return;
+        }
         Refusal refusal = shard.queue.element();
         RequestIdQuery query =
                 new RequestIdQuery(refusal.instrumentId(), refusal.request().requestId());
-        shard.query = query;
+        runningQuery = query;
         int coveredCount = shard.queue.size();
         var unused = query.getResult().whenComplete((status, failure) -> {
-            if (shard.queue.isEmpty()) {
+            if (!query.equals(runningQuery)) {
                 return;
             }
+            runningQuery = null;
             if (failure == null) {
                 shard.hasAnswer = true;
                 shard.highestId = Math.max(shard.highestId, status.highestRequestId());
-                completeHead(shard, status.mayHaveRun(), coveredCount);
+                completeHead(status.mayHaveRun(), coveredCount);
             } else if (failure instanceof MulberryException rejection
                     && (rejection.getReason() == Reason.UNKNOWN_INSTRUMENT
                             || rejection.getReason() == Reason.NOT_PERMITTED)) {
-                completeHead(shard, /* mayHaveRun= */ false, /* coveredCount= */ 1);
+                completeHead(/* mayHaveRun= */ false, /* coveredCount= */ 1);
             } else {
-                failRefusals(shard);
+                // The other shards must not each wait for a timeout of their own.
+                failRefusals();
             }
         });
         querySender.accept(query);
     }
 
-    /** A refusal stays in the queue during its callback, so that one which the callback adds starts no second query. */
-    private void completeHead(ShardRefusals shard, boolean mayHaveRun, int coveredCount) {
-        completeRefusal(shard.queue.element(), mayHaveRun);
-        shard.queue.poll();
-        for (int index = 1; index < coveredCount; index++) {
-            Refusal refusal = shard.queue.peek();
-            if (refusal == null || !shard.isAboveHighestId(refusal.request())) {
-                break;
-            }
-            completeRefusal(refusal, /* mayHaveRun= */ false);
-            shard.queue.poll();
+    /** The callbacks run last, because they may add refusals or close the session. */
+    private void completeHead(boolean mayHaveRun, int coveredCount) {
+        ShardRefusals shard = waitingShards.remove();
+        Refusal head = shard.queue.remove();
+        List<Refusal> cleared = new ArrayList<>();
+        while (cleared.size() < coveredCount - 1
+                && shard.isAboveHighestId(shard.queue.element().request())) {
+            cleared.add(shard.queue.remove());
         }
         if (!shard.queue.isEmpty()) {
-            sendQuery(shard);
+            waitingShards.add(shard);
         }
+        sendNextQuery();
+        completeRefusal(head, mayHaveRun);
+        cleared.forEach(refusal -> completeRefusal(refusal, /* mayHaveRun= */ false));
     }
 
-    private void failRefusals(ShardRefusals shard) {
-        List<Refusal> refusals = List.copyOf(shard.queue);
-        shard.queue.clear();
-        if (shard.query != null) {
+    private void failRefusals() {
+        List<Refusal> refusals =
+                waitingShards.stream().flatMap(shard -> shard.queue.stream()).toList();
+        waitingShards.forEach(shard -> shard.queue.clear());
+        waitingShards.clear();
+        RequestIdQuery query = runningQuery;
+        runningQuery = null;
+        if (query != null) {
             // It must not be sent again: a node of an earlier release would never answer it.
-            shard.query.getResult().cancel(/* mayInterruptIfRunning= */ false);
+            query.getResult().cancel(/* mayInterruptIfRunning= */ false);
         }
         refusals.forEach(refusal -> completeRefusal(refusal, /* mayHaveRun= */ true));
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
@@ -161,6 +163,21 @@ class ResendTest extends SessionFixture {
     @Test
     void aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed() {
         assertUnreportedResendIsUnknown(OPTIONS, Reason.OVERLOADED);
+    }
+
+    @Test
+    void refusalsInManyShardsHaveOneQueryInFlight() {
+        site.startsStreams = false;
+        startSession(OPTIONS.withMaxPendingRequests(1));
+        sendOrder(1);
+        for (int shard = 0; shard < 3; shard++) {
+            core.sendRequest(Order.buy(2 + shard, new Instrument(shard, "BOND" + shard, shard), 100, 10));
+        }
+        advanceMillis(1);
+
+        assertThat(site.getActive().templateIds).containsOnlyOnce(RequestIdQueryDecoder.TEMPLATE_ID);
+        advanceMillis(5);
+        assertEvents("OVERLOADED 2", "OVERLOADED 3", "OVERLOADED 4");
     }
 
     @Test
