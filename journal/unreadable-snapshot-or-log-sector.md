@@ -11,8 +11,9 @@ pass for a torn last write, so the log is also reported as damaged wherever the 
 
 **Left as it was.** An unreadable file of one header, such as `site-identity` or `wal/manifest`, stops the node, which now names the file.
 Taking a transient error there for damage would quarantine all data, or forget recorded damage. The FIX gateway's redo log, which has the same
-format, is read through before it is opened. It has no peers, and the first version of this fix would have made it refuse every start after one read error.
+format, also stops at a read error. It has no peers, and the first version of this fix would have made it refuse every start after one read error.
 
 **Test.** `UnreadableSnapshotSectorTest` and `UnreadableLogSectorTest`.
 
-**Cost.** A read error that would have gone away by the next start now causes a rebuild.
+**Cost.** A read error that would have gone away by the next start now causes a rebuild. This fix at first lost data with
+[one replica](read-error-without-peers.md), and [when the error ended](log-readable-again.md).

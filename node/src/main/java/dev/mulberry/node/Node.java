@@ -33,6 +33,7 @@ import dev.mulberry.node.shipping.SiteLinkTable;
 import dev.mulberry.node.time.SiteReachMonitor;
 import dev.mulberry.node.time.TimeService;
 import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.UnreplicatedFileSystem;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -72,7 +73,8 @@ public final class Node {
                 new ClockGuard(controlContext.getTimeSource()),
                 ReferenceData.createInitial(config.topology().getSiteCount(), config.operatorSecretHash()));
         identityGuard = new SiteIdentityGuard(context, fileSystem, controlContext.getTimeSource());
-        storage = new ReplicaStorage(fileSystem);
+        storage = new ReplicaStorage(
+                config.topology().getReplicaCount() == 1 ? new UnreplicatedFileSystem(fileSystem) : fileSystem);
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         SiteReachMonitor siteReach = new SiteReachMonitor(context, controlContext);

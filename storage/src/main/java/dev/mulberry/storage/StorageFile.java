@@ -20,8 +20,8 @@ public interface StorageFile extends Closeable {
 
     long getSizeBytes() throws IOException;
 
-    /** Returns false if the file refuses access because it is closed, which an interrupt can cause. */
-    default boolean isOpen() {
+    /** Returns whether a failed {@link #read} counts as damage, which callers discard and fetch from a peer. */
+    default boolean isReadErrorDamage() {
         return true;
     }
 
@@ -60,12 +60,12 @@ public interface StorageFile extends Closeable {
         }
     }
 
-    /** Like {@link #read}, but reports a read error as damage. A file that an interrupt has closed is not damaged. */
+    /** Like {@link #read}, but reports a read error as damage if {@link #isReadErrorDamage}. */
     private int readSectors(long position, byte[] destination, int offset, int length) throws IOException {
         try {
             return read(position, destination, offset, length);
         } catch (IOException e) {
-            if (!isOpen()) {
+            if (!isReadErrorDamage()) {
                 throw e;
             }
             throw new CorruptDataException(

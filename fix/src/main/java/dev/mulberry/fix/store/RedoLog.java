@@ -1,6 +1,8 @@
 package dev.mulberry.fix.store;
 
 import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.FileSystem;
+import dev.mulberry.storage.UnreplicatedFileSystem;
 import dev.mulberry.storage.file.LocalFileSystem;
 import dev.mulberry.storage.wal.WalAppender;
 import dev.mulberry.storage.wal.WriteAheadLog;
@@ -45,8 +47,7 @@ final class RedoLog implements AutoCloseable {
     RedoLog(Path directory, long appliedNumber, Consumer<Write> handler) throws IOException {
         lastReplayedNumber = appliedNumber;
         List<Write> writes = new ArrayList<>();
-        LocalFileSystem fileSystem = new LocalFileSystem(directory);
-        WriteAheadLog.requireReadableFiles(fileSystem);
+        FileSystem fileSystem = new UnreplicatedFileSystem(new LocalFileSystem(directory));
         log = WriteAheadLog.open(fileSystem, SIZE_BYTES, (_, buffer, offset, length) -> {
             long number = buffer.getLong(offset);
             firstLoggedNumber = firstLoggedNumber == 0 ? number : firstLoggedNumber;

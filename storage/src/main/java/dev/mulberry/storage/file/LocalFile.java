@@ -114,8 +114,9 @@ final class LocalFile implements StorageFile {
         return channel.size();
     }
 
+    /** A file that an interrupt has closed is not damaged. */
     @Override
-    public boolean isOpen() {
+    public boolean isReadErrorDamage() {
         return channel.isOpen();
     }
 

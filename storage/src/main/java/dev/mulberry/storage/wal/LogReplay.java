@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
  * possible loss of the log's end. Damage is recorded in the {@link PoolManifest} before any file is removed.
  *
- * <p>A sector that the disk cannot read counts as zeros, and as damage wherever it may hide a batch.
+ * <p>A sector that the disk cannot read counts as zeros, and as damage wherever it may hide a batch. A later
+ * start may read it, so a segment ends where its successor starts, even if further batches are intact.
  *
  * <p>A file belongs to the log only if both its name and its contents say so. Any other file is left as it is.
  */
@@ -114,7 +115,12 @@ final class LogReplay {
 
     private void identifyFile(String path) throws IOException {
         Contents contents = readFile(path, UNUSED_CHECK_BYTES);
-        isDamaged |= contents.hasReadError(0, BatchHeader.SIZE_BYTES);
+        if (contents.hasReadError(0, BatchHeader.SIZE_BYTES)) {
+            // If it stayed and became readable, it could be replayed in place of a later segment.
+            isDamaged = true;
+            obsoletePaths.add(path);
+            return;
+        }
         byte[] start = contents.bytes;
         int nonZeroOffset = Arrays.mismatch(start, new byte[start.length]);
         BatchHeader header = BatchHeader.decode(start, 0, start.length);
@@ -154,8 +160,10 @@ final class LogReplay {
         byte[] bytes = contents.bytes;
         int offset = 0;
         int previousChecksum = 0;
+        Segment successor = segments.get(segmentNumber + 1);
         BatchHeader header = BatchHeader.decode(bytes, offset, bytes.length);
         while (header != null
+                && !startsWithNextBatch(successor)
                 && header.segmentNumber() == segmentNumber
                 && header.batchNumber() == nextBatchNumber
                 && (offset == 0 || header.previousChecksum() == previousChecksum)
@@ -166,14 +174,17 @@ final class LogReplay {
             offset += header.paddedBytes();
             header = BatchHeader.decode(bytes, offset, bytes.length);
         }
-        Segment successor = segments.get(segmentNumber + 1);
-        if (successor == null || successor.header.batchNumber() != nextBatchNumber) {
+        if (!startsWithNextBatch(successor)) {
             BatchHeader later = findNewestHeader(bytes, offset + fileSystem.getBlockBytes());
             isDamaged |= successor != null
                     || (later != null && later.segmentNumber() == segmentNumber)
                     || contents.hasReadError(offset, header == null ? BatchHeader.SIZE_BYTES : header.paddedBytes());
         }
         return offset > 0;
+    }
+
+    private boolean startsWithNextBatch(@Nullable Segment segment) {
+        return segment != null && segment.header.batchNumber() == nextBatchNumber;
     }
 
     private void replayRecords(UnsafeBuffer payload) throws IOException {

@@ -1,6 +1,5 @@
 package dev.mulberry.storage.wal;
 
-import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import java.io.Closeable;
@@ -90,20 +89,6 @@ public final class WriteAheadLog implements Closeable {
             throw new IllegalArgumentException("sizeBytes must be positive: " + sizeBytes);
         }
         return new WriteAheadLog(fileSystem, sizeBytes, handler);
-    }
-
-    /**
-     * Throws if a sector of the log cannot be read, and changes nothing. {@link #open} would record even a transient error as
-     * damage, so a user without replicas calls this first. Blocks.
-     */
-    public static void requireReadableFiles(FileSystem fileSystem) throws IOException {
-        for (String path : listPaths(fileSystem)) {
-            try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
-                file.readExactly(0, Math.toIntExact(file.getSizeBytes()));
-            } catch (CorruptDataException e) {
-                throw new IOException(path + ": " + e.getMessage(), e.getCause());
-            }
-        }
     }
 
     /** Returns the paths of the log's files, without the other files of its directory. */
