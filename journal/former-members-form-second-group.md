@@ -13,9 +13,13 @@ second group still formed if no current member answered within 1.1 s. But a late
 survey now waits without limit while two non-voters are silent (three for groups of five), and 1.1 s for fewer. A shorter wait is not
 possible: former members that are cut off from the current ones see the same as current members beside spare nodes that are down.
 
+**That wait was too broad.** A second tester restarted two voters beside a running third, with two removed nodes still listed, and the site stayed
+down. The wait now ends after 1.1 s if a voter has recovered. A second group then needs two old disks beside a voter that missed their commits,
+which can lose those commits without any change of members.
+
 **Limit.** A node asks only those in its cluster file. Former members that also have an old cluster file are a site restored from a backup.
 
 **Test.** `FormerMemberTest`.
 
 **Cost.** A group whose voters have all restarted recovers about 1.3 s later with one other node down. With two down, it waits until one
-returns or leaves the cluster file, or until a majority of its voters is attested. Sites of three or four nodes never wait for that.
+returns or leaves the cluster file, or until most voters, or the one with the longest log, are attested. Sites of three or four nodes never wait for that.

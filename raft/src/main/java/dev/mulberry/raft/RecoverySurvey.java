@@ -27,7 +27,7 @@ import java.util.Set;
  * voters of four that are each other's witness. See {@link WitnessRegistration}.
  *
  * <p>An old disk may name only voters that have since been replaced. So without a recovered majority, the survey also asks the
- * nodes that it takes for non-voters. The second case waits for their answers: without limit while the silent ones could be a
+ * nodes that it takes for non-voters. The second case waits for their answers: without limit while no voter has recovered and the silent ones could be a
  * majority of a later configuration, and otherwise for a limited time.
  *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
@@ -234,11 +234,16 @@ final class RecoverySurvey {
                 .toList();
     }
 
-    /** A group of one replica is exempt, because it tolerates no old disk. */
+    /**
+     * A group of one replica is exempt, because it tolerates no old disk. So is one with a recovered voter, beside which a majority
+     * of old disks can lose commits even without a later configuration.
+     */
     private boolean couldMissLaterConfiguration() {
         // An even number of voters includes the surplus one of a replacement.
         int majorityCount = Math.ceilDiv(newestPrefix.configuration().voters().size(), 2);
-        return majorityCount > 1 && getSilentNonVoters().size() >= majorityCount;
+        return majorityCount > 1
+                && getSilentNonVoters().size() >= majorityCount
+                && getVoterAnswers().stream().noneMatch(RecoveryAnswer::recovered);
     }
 
     private boolean hasSameIncarnation(int nodeId) {

@@ -68,6 +68,22 @@ class FormerMemberTest {
     }
 
     @Test
+    void twoVotersRestartBesideARunningOneWhileAllOtherNodesAreDown() {
+        cluster.nodes.subList(4, 6).forEach(node -> node.restartOn(node.disk));
+
+        assertThat(cluster.measureMillis(cluster::commitEverywhere)).isLessThan(2000);
+    }
+
+    @Test
+    void formerMemberThatReachesTheCurrentOnesDoesNotEndTheOthersWait() {
+        cluster.dropMessages(message -> message.senderId() > 3 && message.receiverId() == 2);
+        cluster.dropMessages(message -> message.senderId() > 3 && message.receiverId() == 3);
+        restartFormerMembers();
+
+        assertThat(cluster.nodes.subList(0, 3)).noneMatch(TestNode::isServingLeader);
+    }
+
+    @Test
     void restartedGroupRecoversWithoutTheOtherNodesOnceAMajorityIsAttested() {
         cluster.nodes.subList(3, 6).forEach(node -> node.restartOn(node.disk));
         cluster.runForMillis(5000);
@@ -77,6 +93,17 @@ class FormerMemberTest {
         cluster.getNode(5).group.attestDisk();
 
         cluster.commitEverywhere();
+    }
+
+    @Test
+    void restartedGroupRecoversWithoutTheOtherNodesOnceItsLongestLogIsAttested() {
+        TestNode leader = cluster.awaitLeader();
+        cluster.nodes.subList(3, 6).forEach(node -> node.restartOn(node.disk));
+        cluster.runForMillis(5000);
+
+        leader.group.attestDisk();
+
+        assertThat(cluster.measureMillis(cluster::commitEverywhere)).isLessThan(3000);
     }
 
     private void restartFormerMembers() {
