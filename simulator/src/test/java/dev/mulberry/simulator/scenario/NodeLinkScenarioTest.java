@@ -2,7 +2,9 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
+import dev.mulberry.node.placement.NodePlacement;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
@@ -35,6 +37,18 @@ class NodeLinkScenarioTest extends Scenario {
         runCommand("a", "resume", "");
         postOffer(connectDealer("a"), 300);
         assertThat(buy(connectTrader("b"), 10)).isEqualTo(10);
+    }
+
+    @Test
+    void placementSettlesBesideANodeThatHasLostTheOtherSites() {
+        dropMessages(Links.around("b3").and(Links.around("b")));
+        runCommand("b", "node.drain", "b2");
+        runForMillis(9000);
+
+        assertThat(ControlJson.decodeValue(runCommand("b", "node.placement", "b1"), NodePlacement.class))
+                .returns(2L, NodePlacement::leaderCount)
+                .returns(true, NodePlacement::settled);
+        runCommand("b", "node.undrain", "b2");
     }
 
     @Test
