@@ -11,6 +11,8 @@
 - A consent stops excluding a's own retirement after 15 s.
 - A site that has consented to retire a, or may be logging that order, imports no order from a against another site. Its control log thus puts the import and the consent in one order.
 
+An independent tester (a model) found that `mulberry changes` listed the mark as an operator's setting. It no longer does.
+
 An expiring consent alone is unsafe, as we had found before. Letting b log the order instead only moves the wait to a.
 
 **What remains.** Once b holds the order, c is retired. Losing a before c's logs are closed is then the loss of two sites at once, as it always was.

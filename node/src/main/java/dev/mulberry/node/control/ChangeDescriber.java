@@ -12,6 +12,7 @@ import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
@@ -130,6 +131,9 @@ final class ChangeDescriber {
 
     private void describeSetting(Change change, PutSettingDecoder setting) {
         String key = setting.key();
+        if (ProvisionalRetirements.isKey(key)) {
+            return;
+        }
         String storedValue = setting.value();
         String value = storedValue.isEmpty() ? "default" : storedValue;
         addRow(change, "set", key, formatUpdate(value, settings.put(key, value)));

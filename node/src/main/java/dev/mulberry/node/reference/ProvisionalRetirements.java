@@ -10,10 +10,16 @@ public final class ProvisionalRetirements {
     /** The rules version of the first release that gives such orders or consents to them. */
     public static final int FIRST_RULES_VERSION = 5;
 
+    private static final String KEY_PREFIX = "retirement.provisional.";
+
     private ProvisionalRetirements() {}
 
     public static String getKey(int orderingSite, int target) {
-        return "retirement.provisional." + Protocol.formatSite(orderingSite) + "." + Protocol.formatSite(target);
+        return KEY_PREFIX + Protocol.formatSite(orderingSite) + "." + Protocol.formatSite(target);
+    }
+
+    public static boolean isKey(String key) {
+        return key.startsWith(KEY_PREFIX);
     }
 
     public static boolean isProvisional(ReferenceData data, int orderingSite, int target) {

@@ -140,6 +140,14 @@ class RetirementDecisionScenarioTest extends Scenario {
     }
 
     @Test
+    void recordOfChangesShowsTheOrderWithoutItsInternalSettings() {
+        destroySite("c");
+        runCommand("a", "site.retire", "c");
+
+        assertThat(runCommand("b", "changes.list", "0")).contains("retire site").doesNotContain("retirement.");
+    }
+
+    @Test
     void orderThatArrivesLateStillRetiresItsTarget() {
         var _ = sendRetireCommand("a", "c");
         waitForConsentOfSiteB();
