@@ -8,8 +8,11 @@
 A mass cancel from within that range covers the site's own postings and orders up to the range's end. Comparing the hybrid clock with the wall clock at the import was the first idea,
 but a heal can come after time has caught up.
 
+**That fix lost a race,** which an independent tester (a model) showed in two of five heals. A cut-off site stamps nothing after the step, and notices it only with a new reference time. It could import the mass cancel first.
+A mass cancel that an unstamped entry imports is now reviewed as a deferred cancel, so before the next fill. The range's start ignores the timestamps of such imports.
+
 **Still open.** Timestamps stand still until time has caught up, so a mass cancel from that period also ends what a cut-off site accepts later in it. A mass cancel from just before
 the step has the same timestamp as one from after it, so one of the two gets the wrong answer, and ending too much is the lesser fault. If the shard changed its leader across the step, the range has no known start.
 A step that is shorter than a downtime around it looks like a shorter downtime, so the site cannot notice it.
 
-**Test.** `DelayedCancelTest`. **Cost.** Two scalars in the snapshot.
+**Test.** `DelayedCancelTest`. **Cost.** Three scalars in the snapshot, and one row per review.

@@ -92,6 +92,26 @@ class DelayedCancelTest extends ThreeSiteFixture {
                 .matches(event -> event.getTargetRequestId() == 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void massCancelThatArrivesBeforeItsSiteNoticesTheSetbackEndsEarlierPostings(int delayMillis) {
+        venue.setIsolated(c.site, true);
+        venue.advance(5000);
+        c.offer(1, 90);
+        venue.getSites().forEach(site -> site.clockOffsetNanos = -TimeUnit.SECONDS.toNanos(4));
+        c.stamping = false;
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        venue.advance(delayMillis);
+        a.offer(2, 90);
+        healSite(c);
+        c.restartFromSnapshot();
+
+        c.stamping = true;
+        c.offer(3, 90);
+
+        assertThat(healAndListPostingIds()).containsExactlyInAnyOrder(2L, 3L);
+    }
+
     @Test
     void massCancelFromLongBeforeClocksWereSetBackSparesLaterPostings() {
         venue.setIsolated(c.site, true);

@@ -31,6 +31,9 @@ final class DeferredCancels {
     /** Another site's mass cancel that was sent ahead of its event. */
     static final int KIND_EARLY_MASS_CANCEL = 5;
 
+    /** An imported mass cancel that covers more if clocks were set back, which only a stamped entry can show. */
+    static final int KIND_SETBACK_REVIEW = 6;
+
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
     private static final int INSTRUMENT_ID = 3;
@@ -110,10 +113,14 @@ final class DeferredCancels {
         }
     }
 
-    void appendEarlyMassCancel(Request cancel, long acceptanceTimestamp) {
-        int row = appendRow(KIND_EARLY_MASS_CANCEL, cancel);
+    void appendRemoteMassCancel(int kind, Request cancel, long acceptanceTimestamp) {
+        int row = appendRow(kind, cancel);
         queue.set(row, ACCEPTANCE_TIMESTAMP, acceptanceTimestamp);
         queue.set(row, DEFERRAL_CLOCK, HYBRID_CLOCK);
+    }
+
+    void appendEarlyMassCancel(Request cancel, long acceptanceTimestamp) {
+        appendRemoteMassCancel(KIND_EARLY_MASS_CANCEL, cancel, acceptanceTimestamp);
         massCancelIds.insertRow(RequestRows.packIds(cancel.accountId, cancel.instrumentId), -cancel.requestId);
     }
 

@@ -66,10 +66,10 @@ public final class Lifecycle {
         withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
-        massCancels = new MassCancels(state, log, sweep, rules3MassCancels);
+        deferredCancels = new DeferredCancels(state);
+        massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels);
         closes = new VenueCloses(state, log, sweep);
         operatorCutoffs = new OperatorCutoffs(state, sweep);
-        deferredCancels = new DeferredCancels(state);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
         postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);

@@ -3,6 +3,7 @@ package dev.mulberry.engine.request;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -38,8 +39,14 @@ public final class MassCancels {
     private final EventLog log;
     private final WithdrawalSweep sweep;
     private final Rules3MassCancels rules3MassCancels;
+    private final DeferredCancels deferredCancels;
 
-    MassCancels(ShardState state, EventLog log, WithdrawalSweep sweep, Rules3MassCancels rules3MassCancels) {
+    MassCancels(
+            ShardState state,
+            EventLog log,
+            WithdrawalSweep sweep,
+            Rules3MassCancels rules3MassCancels,
+            DeferredCancels deferredCancels) {
         this.state = state;
         withdrawals = state.withdrawals();
         scopes = withdrawals.getScopes();
@@ -47,6 +54,7 @@ public final class MassCancels {
         this.log = log;
         this.sweep = sweep;
         this.rules3MassCancels = rules3MassCancels;
+        this.deferredCancels = deferredCancels;
     }
 
     /** Returns whether this site has applied {@code request}, however long ago. */
@@ -130,11 +138,40 @@ public final class MassCancels {
                 addCopy(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
             } else {
                 addMassCancel(scope, origin, event.getRequestId(), event.get(EventField.AGE_MILLIS));
+                deferSetbackReview(origin, event);
             }
             sweep.startSweep(event.getAccountId());
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
             scopes.addWithdrawal(withdrawals.findOrCreateScope(event.getAccountId(), ALL_INSTRUMENTS), origin, event);
             sweep.startSweep(event.getAccountId());
+        }
+    }
+
+    /** Covers what this site stamped before clocks were set back, for a mass cancel that it imported without a valid clock. */
+    void reviewSetback(Request request) {
+        long limit = readHybridTime()
+                - TimeUnit.MILLISECONDS.toNanos(request.ageMillis)
+                + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+        long localLimit = state.clock().findMaxTimestampAt(limit);
+        if (localLimit > limit) {
+            int scope = withdrawals.findOrCreateScope(request.accountId, request.instrumentId);
+            // Only whether the origin is local matters.
+            scopes.coverLocalEvents(scope, Sites.getFirstPeer(state.getLocalSite()), request.requestId, localLimit);
+            sweep.startSweep(request.accountId);
+        }
+    }
+
+    /** No posting or order starts before the review, because it is queued as a deferred cancel. */
+    private void deferSetbackReview(int origin, Event event) {
+        long limit = scopes.computeLimit(origin, event.get(EventField.AGE_MILLIS));
+        if (datesFromEarliestCopy()
+                && state.clock().getWallNanos() == HybridTimestamp.UNSTAMPED
+                && limit < state.logs().getLastTimestamp(state.getLocalSite())
+                && deferredCancels.getCount() < state.settings().maxLiveRows()) {
+            deferredCancels.appendRemoteMassCancel(
+                    DeferredCancels.KIND_SETBACK_REVIEW,
+                    new Request().reset(event.getAccountId(), event.getRequestId(), event.getInstrumentId(), 0),
+                    Math.max(0, limit - CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS));
         }
     }
 

@@ -181,6 +181,8 @@ public final class RequestIntake {
                     lifecycle.getMassCancels().logEarlyCopy(request);
                 }
             }
+            case DeferredCancels.KIND_SETBACK_REVIEW ->
+                lifecycle.getMassCancels().reviewSetback(request);
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
                 lifecycle.getMassCancels().logWithdrawal(request.accountId);
             default -> lifecycle.getCancels().runRemoteCancel(request);

@@ -28,6 +28,9 @@ public final class ShardClock {
     /** The highest timestamp before that, with room for those that follow while the hybrid clock stands still. */
     private long setbackEndTimestamp;
 
+    /** The last timestamp before the current run of unstamped entries, whose imports can raise it. 0 after a stamped entry. */
+    private long lastStampedTimestamp;
+
     /** Hybrid time and shard time at the first entry of {@link #DEADLINE_RULES_VERSION}. The former is 0 before it. */
     private long upgradeTimestamp;
 
@@ -54,6 +57,8 @@ public final class ShardClock {
         store.addScalar("shardClock.setbackStartNanos", () -> setbackStartNanos, value -> setbackStartNanos = value);
         store.addScalar(
                 "shardClock.setbackEndTimestamp", () -> setbackEndTimestamp, value -> setbackEndTimestamp = value);
+        store.addScalar(
+                "shardClock.lastStampedTimestamp", () -> lastStampedTimestamp, value -> lastStampedTimestamp = value);
         store.addScalar("shardClock.upgradeTimestamp", () -> upgradeTimestamp, value -> upgradeTimestamp = value);
         store.addScalar("shardClock.upgradeShardNanos", () -> upgradeShardNanos, value -> upgradeShardNanos = value);
         store.addScalar("shardClock.gapSumNanos", () -> gapSumNanos, value -> gapSumNanos = value);
@@ -73,13 +78,16 @@ public final class ShardClock {
             upgradeTimestamp = Math.max(lastTimestamp + 1, wallNanos);
             upgradeShardNanos = shardTimeNanos;
         }
+        long timestampBeforeStep = lastStampedTimestamp != 0 ? lastStampedTimestamp : lastTimestamp;
         if (wallNanos == HybridTimestamp.UNSTAMPED) {
+            lastStampedTimestamp = timestampBeforeStep;
             return;
         }
+        lastStampedTimestamp = 0;
         long setbackNanos = shardTimeNanos + referenceOffsetNanos - earliestNanos;
         if (referenceOffsetNanos != 0 && setbackNanos > MIN_SETBACK_NANOS) {
             // The time without a leader is unknown, and hides that much of the step.
-            recordSetback(newLeadership ? 0 : lastTimestamp - setbackNanos - MIN_SETBACK_NANOS);
+            recordSetback(newLeadership ? 0 : timestampBeforeStep - setbackNanos - MIN_SETBACK_NANOS);
         }
         if (newLeadership && referenceOffsetNanos != 0) {
             long gapNanos = latestNanos - shardTimeNanos - referenceOffsetNanos;
