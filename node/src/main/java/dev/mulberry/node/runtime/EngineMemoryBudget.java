@@ -3,6 +3,8 @@ package dev.mulberry.node.runtime;
 import dev.mulberry.engine.EngineMemory;
 import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +57,11 @@ public final class EngineMemoryBudget {
     private volatile long allocatedRowCount;
     private volatile long retainedRequestCount;
 
-    /** The account with the most retained requests among those that have sent one while the node was at its limit. */
-    private volatile int topRequesterId;
+    /** For each account that goes on sending beyond its allowance, the requests that it retained when it reached that. */
+    private final Map<Integer, Long> allowedCountsByAccountId = new ConcurrentHashMap<>();
+
+    /** The retained requests of those accounts beyond their allowances. */
+    private volatile long excessRequestCount;
 
     public EngineMemoryBudget(long heapBytes, int shardCount) {
         enginesByShard = new AtomicReferenceArray<>(shardCount);
@@ -88,6 +93,10 @@ public final class EngineMemoryBudget {
         }
         liveRowCount = liveRows;
         allocatedRowCount = allocatedRows;
+        if (requests < requestLimit) {
+            allowedCountsByAccountId.clear();
+        }
+        excessRequestCount = allowedCountsByAccountId.isEmpty() ? 0 : countExcessRequests();
         retainedRequestCount = requests;
     }
 
@@ -123,23 +132,37 @@ public final class EngineMemoryBudget {
 
     /**
      * Returns false if the node retains its limit of requests, {@code engine} more than its even share, and the account more than
-     * is left of the allowance. Cancels are never refused, so the top requester's excess does not count against the others.
+     * is left of the allowance. Cancels are never refused, so an account's excess does not count against the others.
      */
     public boolean hasRoomForRequest(EngineMemory engine, int accountId) {
         if (retainedRequestCount < requestLimit
                 || engine.retainedRequestCount().getAsInt() < requestLimit / enginesByShard.length()) {
             return true;
         }
-        long excessCount = Math.max(0, countRequests(topRequesterId) - requestLimit);
-        long freeCount = requestLimit + requestLimit / REQUEST_ALLOWANCE_DIVISOR - (retainedRequestCount - excessCount);
-        return countRequests(accountId) < freeCount;
+        return countRequests(accountId) < computeFreeRequestCount();
     }
 
     /** Call for each request of any kind. */
     public void recordRequester(int accountId) {
-        if (retainedRequestCount >= requestLimit && countRequests(accountId) > countRequests(topRequesterId)) {
-            topRequesterId = accountId;
+        if (retainedRequestCount < requestLimit) {
+            return;
         }
+        long requestCount = countRequests(accountId);
+        if (requestCount < computeFreeRequestCount()) {
+            allowedCountsByAccountId.remove(accountId);
+        } else {
+            allowedCountsByAccountId.merge(accountId, requestCount, Math::min);
+        }
+    }
+
+    private long computeFreeRequestCount() {
+        return requestLimit + requestLimit / REQUEST_ALLOWANCE_DIVISOR - (retainedRequestCount - excessRequestCount);
+    }
+
+    private long countExcessRequests() {
+        return allowedCountsByAccountId.entrySet().stream()
+                .mapToLong(entry -> Math.max(0, countRequests(entry.getKey()) - entry.getValue()))
+                .sum();
     }
 
     private long countRequests(int accountId) {

@@ -161,6 +161,17 @@ class MemoryGuardTest {
         assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 100})
+    void cancelsOfSeveralAccountsLeaveRoomForAnotherInTheirShard(int accountCount) {
+        createEngines(1);
+        assertThat(countAdmitted(_ -> 0, index -> commands.writeCancel(1 + index % accountCount, ++requestId, 0, 1)))
+                .isEqualTo(MAX_COMMAND_COUNT);
+
+        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.NODE_AT_LIMIT);
+        assertThat(submitCommand(0, writePost(accountCount + 1))).isEqualTo(Verdict.ADMITTED);
+    }
+
     @Test
     void requestsOfManyAccountsExceedTheLimitByAtMostAQuarter() {
         createEngines(1);
