@@ -8,7 +8,8 @@
 
 **Fix.** Such a row is an error if it is a valid data row, unless an empty row or a rule separates it from the header, or it has three
 lower-case letters in a row and no symbol below has. Refusing every valid symbol was rejected, because any title of up to 16 characters is one.
-`Apple` above symbols in upper case still reads as a title: it has the same form as `Bonds`.
+`Apple` above symbols in upper case still reads as a title: it has the same form as `Bonds`. Both load commands therefore name each row that they skip
+(`VenueSessionTest.loadNamesEachRowThatItSkipsAboveTheHeader`).
 
 **Test.** `CsvFileTest.refusesARowOfOneValueAboveTheHeader`.
 

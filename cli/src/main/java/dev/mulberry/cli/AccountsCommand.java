@@ -127,7 +127,7 @@ final class AccountsCommand {
         }
 
         private List<AccountDefinition> readFile(Map<String, AccountRow> existingByName) throws IOException {
-            List<AccountDefinition> accounts = ReferenceFiles.readAccounts(file, ignoredColumns);
+            List<AccountDefinition> accounts = ReferenceFiles.readAccounts(file, ignoredColumns, this::printNote);
             Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             existingByName.keySet().forEach(name -> spellings.put(name, name));
             for (AccountDefinition account : accounts) {

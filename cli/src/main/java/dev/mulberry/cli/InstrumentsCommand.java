@@ -70,7 +70,8 @@ final class InstrumentsCommand {
         }
 
         private List<InstrumentDefinition> readFile(Set<String> existingSymbols) throws IOException {
-            return ReferenceFiles.readInstruments(file, ignoredColumns, existingSymbols, acceptedSymbols);
+            return ReferenceFiles.readInstruments(
+                    file, ignoredColumns, existingSymbols, acceptedSymbols, this::printNote);
         }
 
         private static Map<String, InstrumentRules> readRulesBySymbol(Session session) {

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
@@ -50,28 +51,35 @@ final class ReferenceFiles {
      * @param existingSymbols the symbols that the venue has
      */
     static List<InstrumentDefinition> readInstruments(
-            Path file, List<String> ignoredColumns, Set<String> existingSymbols, Set<String> acceptedSymbols)
+            Path file,
+            List<String> ignoredColumns,
+            Set<String> existingSymbols,
+            Set<String> acceptedSymbols,
+            Consumer<String> noteOutput)
             throws IOException {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
         Map<String, InstrumentDefinition> instrumentsBySymbol = new LinkedHashMap<>();
-        CsvFile.readRows(file, List.of(SYMBOL), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
-            String symbol = row.getRequiredText(SYMBOL);
-            if (!Instrument.isValidSymbol(symbol)) {
-                throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
-            }
-            if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
-                requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol));
-            }
-            InstrumentDefinition instrument = new InstrumentDefinition(
-                    symbol,
-                    parseTickSize(row),
-                    parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
-                    parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY));
-            if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
-                throw new IllegalArgumentException("symbol " + symbol + " is listed twice, with different rules");
-            }
-        });
+        List<String> notes = CsvFile.readRows(
+                file, List.of(SYMBOL), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
+                    String symbol = row.getRequiredText(SYMBOL);
+                    if (!Instrument.isValidSymbol(symbol)) {
+                        throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
+                    }
+                    if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
+                        requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol));
+                    }
+                    InstrumentDefinition instrument = new InstrumentDefinition(
+                            symbol,
+                            parseTickSize(row),
+                            parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
+                            parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY));
+                    if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
+                        throw new IllegalArgumentException(
+                                "symbol " + symbol + " is listed twice, with different rules");
+                    }
+                });
+        notes.forEach(noteOutput);
         return requireRows(file, List.copyOf(instrumentsBySymbol.values()));
     }
 
@@ -87,14 +95,17 @@ final class ReferenceFiles {
         return secrets.stream().findFirst();
     }
 
-    static List<AccountDefinition> readAccounts(Path file, List<String> ignoredColumns) throws IOException {
+    static List<AccountDefinition> readAccounts(Path file, List<String> ignoredColumns, Consumer<String> noteOutput)
+            throws IOException {
         Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
-        CsvFile.readRows(file, List.of(ACCOUNT, ROLE), List.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns, row -> {
-            AccountDefinition account = parseAccount(row);
-            if (accountsByName.put(account.name(), account) != null) {
-                throw new IllegalArgumentException("account " + account.name() + " is listed twice");
-            }
-        });
+        List<String> notes = CsvFile.readRows(
+                file, List.of(ACCOUNT, ROLE), List.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns, row -> {
+                    AccountDefinition account = parseAccount(row);
+                    if (accountsByName.put(account.name(), account) != null) {
+                        throw new IllegalArgumentException("account " + account.name() + " is listed twice");
+                    }
+                });
+        notes.forEach(noteOutput);
         return requireRows(file, List.copyOf(accountsByName.values()));
     }
 

@@ -154,7 +154,9 @@ class VenueSessionTest {
         runSuccessfully(load + " --secrets-output " + generatedFile);
         Path firstFile = writeFile(
                 "first",
-                ReferenceFiles.readAccounts(generatedFile, List.of()).getFirst().secret());
+                ReferenceFiles.readAccounts(generatedFile, List.of(), _ -> {})
+                        .getFirst()
+                        .secret());
         runSuccessfully(order + firstFile);
 
         runSuccessfully("accounts rotate insurer --secret-output " + rotatedFile);
@@ -203,6 +205,18 @@ class VenueSessionTest {
         assertThat(runSuccessfully("instruments load --accept-symbol TOTAL --ignore-column Issuer "
                         + writeFile("total.csv", "symbol,issuer\nTOTAL,x")))
                 .contains("created 1");
+    }
+
+    @Test
+    void loadNamesEachRowThatItSkipsAboveTheHeader() throws IOException {
+        assertThat(runCommand("instruments load --dry-run " + writeFile("title.csv", "Apple\nsymbol\nMSFT"))
+                        .errors())
+                .contains("title.csv line 1: skipped 'Apple'");
+        assertThat(runCommand("accounts load --dry-run "
+                                + writeFile("title.csv", "private,desk,tradr\nsecret,account,role\n,planned,trader"))
+                        .errors())
+                .contains("title.csv line 1: skipped a row of 3 values")
+                .doesNotContain("private,", "'private");
     }
 
     @Test

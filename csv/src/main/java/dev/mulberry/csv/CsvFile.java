@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 public final class CsvFile {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
+    private static final String SEPARATOR_HINT = "sep=";
 
     /** Matches an empty field, a Markdown code fence, a horizontal rule, or the row count that ends a query result. */
     private static final Predicate<String> IS_FORMATTING_FIELD = Pattern.compile(
@@ -52,11 +54,15 @@ public final class CsvFile {
     public static void readRows(
             Path file, List<String> requiredColumns, List<String> optionalColumns, Consumer<CsvRow> handler)
             throws IOException {
-        readRows(file, requiredColumns, optionalColumns, List.of(), handler);
+        var _ = readRows(file, requiredColumns, optionalColumns, List.of(), handler);
     }
 
-    /** Like the other overload, and also permits {@code ignoredColumns}. Those read as absent, even if they are optional columns. */
-    public static void readRows(
+    /**
+     * Like the other overload, and also permits {@code ignoredColumns}. Those read as absent, even if they are optional columns.
+     *
+     * @return a note for each row that was skipped as a title
+     */
+    public static List<String> readRows(
             Path file,
             List<String> requiredColumns,
             List<String> optionalColumns,
@@ -86,17 +92,18 @@ public final class CsvFile {
             }
             return true;
         });
-        requireNoDataAboveHeader(file, header, hasLowerCaseKeys.get(), handler);
+        return checkRowsAboveHeader(file, header, hasLowerCaseKeys.get(), handler);
     }
 
-    /** Sorting can move the header down, but leaves no empty row between it and the data above it. */
-    private static void requireNoDataAboveHeader(
+    /** Sorting can move the header down, but leaves no empty row between it and the data above it. Returns a note for each skipped row. */
+    private static List<String> checkRowsAboveHeader(
             Path file, Header header, boolean hasLowerCaseKeys, Consumer<CsvRow> handler) throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
             List<CsvRecord> records = reader.stream()
                     .takeWhile(record -> record.getStartingLineNumber() < header.lineNumber())
                     .filter(record -> !isFormatting(record, header))
                     .toList();
+            List<String> notes = new ArrayList<>();
             for (int index = 0; index < records.size(); index++) {
                 CsvRecord record = records.get(index);
                 List<String> values = listValues(record, header);
@@ -110,8 +117,19 @@ public final class CsvFile {
                             "this row reads as data, but is above the header in line " + header.lineNumber()
                                     + "; move the header to the top, or delete the row if it is a title"));
                 }
+                if (!values.isEmpty() && !values.getFirst().startsWith(SEPARATOR_HINT)) {
+                    notes.add(formatError(file, record.getStartingLineNumber(), describeSkippedRow(values, header)));
+                }
             }
+            return notes;
         }
+    }
+
+    /** A row of several values is not quoted, because one of them may be a secret. */
+    private static String describeSkippedRow(List<String> values, Header header) {
+        return "skipped "
+                + (values.size() == 1 ? "'" + values.getFirst() + "'" : "a row of " + values.size() + " values")
+                + " as a title, because it is above the header in line " + header.lineNumber();
     }
 
     private static List<String> listValues(CsvRecord record, Header header) {
@@ -124,7 +142,7 @@ public final class CsvFile {
 
     /** Returns whether {@code value} is Excel's separator hint, or text that is unlike the keys of the data rows. */
     private static boolean isTitle(String value, boolean hasLowerCaseKeys) {
-        return value.startsWith("sep=") || (!hasLowerCaseKeys && HAS_LOWER_CASE_WORD.test(value));
+        return value.startsWith(SEPARATOR_HINT) || (!hasLowerCaseKeys && HAS_LOWER_CASE_WORD.test(value));
     }
 
     private static boolean isAccepted(CsvRecord record, Header header, Consumer<CsvRow> handler) {
