@@ -66,7 +66,8 @@ final class SiteDiagnosis {
         if (stalledCount > 0) {
             problems.add("Site " + site + " takes no orders on " + stalledCount + " of " + shardCount + " shards.");
         }
-        unreachableNodes.forEach(name -> problems.add(name + " does not answer. Start it, or check its network."));
+        unreachableNodes.forEach(
+                name -> problems.add(name + " does not answer. Start it, or check its network and its certificate."));
         for (NodeStatus node : nodes) {
             listNodeProblems(node).forEach(problem -> problems.add(node.node() + ": " + problem));
         }

@@ -9,6 +9,7 @@ import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.server.tls.CertificateExpiry;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.buffer.ByteBuf;
@@ -48,6 +49,9 @@ public final class PeerNetwork {
 
     /** A refused duplicate exits at once, so {@code status} would otherwise never show it. */
     private static final Duration DUPLICATE_REPORT_DURATION = Duration.ofSeconds(60);
+
+    /** Covers several attempts of a {@link PeerLink}. */
+    private static final Duration EXPIRY_REPORT_DURATION = Duration.ofSeconds(5);
 
     private final long processId = new SecureRandom().nextLong();
     private final DuplicateDetector duplicates = new DuplicateDetector(this::probeAddress);
@@ -382,6 +386,14 @@ public final class PeerNetwork {
         }
 
         void reportFailure(Throwable cause) {
+            if (CertificateExpiry.isCauseOf(cause)) {
+                admission
+                        .getRefusedPeers()
+                        .recordRefusal(
+                                "it cannot connect to " + NodeId.formatName(Address.getNodeId(remoteAddress))
+                                        + ", which is running with an expired certificate. Run `mulberry init`, install the renewed certificate, and restart that node.",
+                                EXPIRY_REPORT_DURATION);
+            }
             transport.getThread().execute(() -> link.onConnectFailed(cause));
         }
     }

@@ -95,9 +95,14 @@ public final class CertificateAuthority {
 
     /** Writes a certificate for {@code key} that names {@code node} and its host. */
     void issueCertificate(NodeConfiguration node, PublicKey key, Path certificateFile) throws IOException {
+        issueCertificate(node, key, certificateFile, NODE_VALIDITY);
+    }
+
+    void issueCertificate(NodeConfiguration node, PublicKey key, Path certificateFile, Duration validity)
+            throws IOException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X500Principal subject = new X500Principal(COMMON_NAME_PREFIX + node.getName());
-        X509v3CertificateBuilder builder = createBuilder(subject, key, NODE_VALIDITY)
+        X509v3CertificateBuilder builder = createBuilder(subject, key, validity)
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, getHostNames(node));
