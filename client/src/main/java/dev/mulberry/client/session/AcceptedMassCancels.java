@@ -45,10 +45,10 @@ final class AcceptedMassCancels {
                 .orElse(0L);
     }
 
-    /** Returns the source of the age of a mass cancel that is accepted now. */
-    LongSupplier createAgeSource() {
+    /** Returns the source of the age of a mass cancel that was accepted {@code ageNanos} ago. */
+    LongSupplier createAgeSource(long ageNanos) {
         long acceptanceNanos = nanoClock.getAsLong();
-        return () -> getMillisSince(acceptanceNanos);
+        return () -> TimeUnit.NANOSECONDS.toMillis(ageNanos) + getMillisSince(acceptanceNanos);
     }
 
     void forEach(Consumer<MassCancel> action) {

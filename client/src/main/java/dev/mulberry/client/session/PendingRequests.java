@@ -69,7 +69,7 @@ final class PendingRequests {
         /** The listener has heard that this site accepted an earlier copy. */
         boolean acceptanceReported;
 
-        /** Null until another site has accepted a relayed copy of this mass cancel, or of one that supersedes it. */
+        /** Null until another site has accepted a relayed copy of this mass cancel, or of one that supersedes it, or the application states its age. */
         @Nullable
         LongSupplier relayedAgeMillis;
 
@@ -218,7 +218,7 @@ final class PendingRequests {
     void onMassCancelRelayed(MassCancel massCancel) {
         acceptedMassCancels.addMassCancel(massCancel, /* ageNanos= */ 0);
         long expiryNanos = entriesById.get(massCancel.requestId()).expiryNanos;
-        LongSupplier ageSource = acceptedMassCancels.createAgeSource();
+        LongSupplier ageSource = acceptedMassCancels.createAgeSource(/* ageNanos= */ 0);
         for (Entry entry : selectEntries(earlier ->
                 earlier.request.requestId() <= massCancel.requestId() && earlier.expiryNanos <= expiryNanos)) {
             uncertainRequests.addRequest(entry.request);
@@ -351,6 +351,8 @@ final class PendingRequests {
         acceptedMassCancels.addMassCancel(massCancel, ageNanos);
         Entry entry = Entry.ofAcceptedCancel(massCancel);
         if (acceptedMassCancels.isLatest(massCancel) && !entriesById.containsKey(massCancel.requestId())) {
+            entry.relayedAgeMillis = acceptedMassCancels.createAgeSource(
+                    TimeUnit.MILLISECONDS.toNanos(acceptedMassCancels.getAgeMillis(massCancel)));
             putEntry(entry);
             sendEntry(entry, writer);
         }

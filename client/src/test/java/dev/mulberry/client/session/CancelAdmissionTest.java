@@ -76,6 +76,21 @@ class CancelAdmissionTest extends SessionFixture {
     }
 
     @Test
+    void massCancelThatIsSentAfterItsRepeatKeepsItsAgeAndIsAnswered() {
+        startSession(OPTIONS);
+        for (long requestId = 1; requestId <= 2; requestId++) {
+            core.repeatMassCancel(MassCancel.ofAllInstruments(requestId), /* ageNanos= */ 5_000_000_000L);
+            sendRequest(MassCancel.ofAllInstruments(requestId));
+        }
+
+        killActiveNode();
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(1));
+
+        assertEvents("accepted 1");
+        assertThat(site.getActive().massCancelAgesMillis).hasSize(2).allMatch(age -> age >= 5000);
+    }
+
+    @Test
     void cancelOutsideTheLeaderRouteGetsItsOwnReportsOnly() {
         startSession(OTHER_ROUTE.withStandbyConnection(false));
 
