@@ -22,6 +22,7 @@
       <choice name="preferNotToLead">1</choice>
       <choice name="diskSpaceLow">2</choice>
       <choice name="diskSpaceCritical">3</choice>
+      <choice name="degraded" description="The sender should lead only if the alternative prefers not to">4</choice>
     </set>
     <set name="VoteFlags" encodingType="uint8">
       <choice name="preVote" description="Asks whether a vote in term + 1 would be granted">0</choice>

@@ -33,6 +33,7 @@ final class FollowerProgress {
 
     private boolean caughtUp;
     private boolean preferNotToLead;
+    private boolean degraded;
     private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
 
     FollowerProgress(ReplicaState state, int nodeId, long sentIndex) {
@@ -75,6 +76,10 @@ final class FollowerProgress {
         return voter && !preferNotToLead && isUpToDate(requiredIndex);
     }
 
+    boolean isDegraded() {
+        return degraded;
+    }
+
     void onDisconnected() {
         caughtUp = false;
     }
@@ -96,6 +101,7 @@ final class FollowerProgress {
         unansweredHeartbeatCount = 0;
         caughtUp = acknowledgement.flags().caughtUp();
         preferNotToLead = acknowledgement.flags().preferNotToLead();
+        degraded = acknowledgement.flags().degraded();
         if (acknowledgement.flags().diskSpaceCritical()) {
             diskSpace = DiskSpace.CRITICAL;
         } else {

@@ -157,7 +157,11 @@ final class Leader implements Role {
 
     boolean transferLeadership(int targetId) {
         FollowerProgress target = findFollower(targetId);
-        if (!serving || transfer != null || target == null || !target.isFitToLead(upToDateIndex)) {
+        return target != null && !target.isDegraded() && startTransfer(target);
+    }
+
+    private boolean startTransfer(FollowerProgress target) {
+        if (!serving || transfer != null || !target.isFitToLead(upToDateIndex)) {
             return false;
         }
         transfer = new LeadershipTransfer(state, target);
@@ -288,8 +292,11 @@ final class Leader implements Role {
     }
 
     private long pollTransfer() {
-        if (transfer == null && state.preferNotToLead && state.nowNanos >= earliestHandoverNanos) {
-            handOverToAnyFollower();
+        if (transfer == null && (state.preferNotToLead || state.degraded) && state.nowNanos >= earliestHandoverNanos) {
+            handOverToAnyFollower(/* includesDegraded= */ false);
+            if (state.preferNotToLead) {
+                handOverToAnyFollower(/* includesDegraded= */ true);
+            }
         }
         if (transfer == null) {
             return RaftGroup.NO_DEADLINE;
@@ -305,9 +312,12 @@ final class Leader implements Role {
     }
 
     /** Starts at a random follower, which spreads the groups of one node over the others. */
-    private void handOverToAnyFollower() {
+    private void handOverToAnyFollower(boolean includesDegraded) {
         for (int index = 0; index < followers.length && transfer == null; index++) {
-            transferLeadership(followers[Math.floorMod(state.fence.getNonce() + index, followers.length)].nodeId);
+            FollowerProgress follower = followers[Math.floorMod(state.fence.getNonce() + index, followers.length)];
+            if (includesDegraded || !follower.isDegraded()) {
+                startTransfer(follower);
+            }
         }
     }
 

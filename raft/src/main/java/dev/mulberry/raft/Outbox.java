@@ -58,6 +58,7 @@ final class Outbox {
                 .caughtUp(state.isCaughtUp())
                 .diskSpaceLow(state.diskSpace == DiskSpace.LOW)
                 .diskSpaceCritical(state.diskSpace == DiskSpace.CRITICAL)
+                .degraded(state.degraded)
                 .preferNotToLead(state.preferNotToLead);
         sendMessage(nodeId, acknowledgement.limit());
     }

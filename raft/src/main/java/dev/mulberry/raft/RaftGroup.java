@@ -143,6 +143,14 @@ public final class RaftGroup {
         state.preferNotToLead = preferNotToLead;
     }
 
+    /**
+     * Sets whether this replica can lead, but worse than others, as without links to other sites. It then avoids leading too, except
+     * that it accepts a handover from a leader that {@linkplain #setPreferNotToLead prefers not to lead}.
+     */
+    public void setDegraded(boolean degraded) {
+        state.degraded = degraded;
+    }
+
     public void setDiskSpace(DiskSpace diskSpace) {
         state.diskSpace = diskSpace;
     }

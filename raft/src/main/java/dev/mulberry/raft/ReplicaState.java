@@ -23,6 +23,7 @@ final class ReplicaState {
     long nowNanos;
 
     boolean preferNotToLead;
+    boolean degraded;
     DiskSpace diskSpace = DiskSpace.SUFFICIENT;
     private Role role;
 

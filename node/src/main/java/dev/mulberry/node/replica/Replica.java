@@ -273,6 +273,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (node.isShuttingDown()) {
             raftGroup.shutDown();
         }
+        raftGroup.setDegraded(node.isMissingSiteLinks());
         boolean fit = nodeHealthy && history.isIntact() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
             fitToLead = fit;

@@ -243,7 +243,7 @@ public final class ReplicaHost implements Loop {
         boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
         storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
         memoryBudget.limitRetainedEntries();
-        boolean nodeHealthy = logProgresses && node.isHealthy() && !node.isMissingSiteLinks();
+        boolean nodeHealthy = logProgresses && node.isHealthy();
         drainedReplicaCount =
                 node.isDraining() ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK) : 0;
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
