@@ -98,6 +98,7 @@ public record NodeResources(
         List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-Xmx" + javaHeapMebibytes + "m",
+                "-XX:MaxDirectMemorySize=" + (heapMebibytes + WARM_UP_DIRECT_MEBIBYTES) + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM otherwise updates a mapped file at safepoints, which stalls behind a busy disk.
                 "-XX:+PerfDisableSharedMem",
@@ -107,7 +108,6 @@ public record NodeResources(
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
             options.add("-Xms" + javaHeapMebibytes + "m");
-            options.add("-XX:MaxDirectMemorySize=" + (heapMebibytes + WARM_UP_DIRECT_MEBIBYTES) + "m");
             options.addAll(LOW_LATENCY_OPTIONS);
             if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
                 // This covers compiled code. HugePages covers the heap, so the JVM's warning about it is wrong.

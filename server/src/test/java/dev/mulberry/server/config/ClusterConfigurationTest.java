@@ -37,6 +37,15 @@ class ClusterConfigurationTest {
         assertThat(cluster.getNode("a2").dataDirectory()).isEqualTo(directory.resolve("data/a2"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void addsTheWarmUpsBuffersToTheDirectMemoryLimit(int coreCount) throws IOException {
+        ClusterConfiguration cluster =
+                readText(ONE_SITE + "heap_mib = 512\nmax_warm_up_seconds = 3\ncores = " + coreCount);
+
+        assertThat(cluster.getNode("a3").resources().getJvmOptions()).contains("-XX:MaxDirectMemorySize=1536m");
+    }
+
     @Test
     void appliesTuningSettingsOnlyToTheNodeThatHasThem() throws IOException {
         ClusterConfiguration cluster = readText(ONE_SITE + """
