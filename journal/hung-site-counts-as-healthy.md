@@ -8,7 +8,8 @@ postings despite their suspension timeout, and refused to retire it.
 **Cause.** Followers with hung disks still answer Raft's heartbeats, so the leader stayed, and told the other sites that it could log
 events.
 
-**Fix.** A leader that has applied none of its proposals for 1 s reports its site as silent, as one without a valid clock does.
+**Fix.** A leader that has applied none of its proposals for 1 s reports its site as silent, as one without a valid clock does. The other
+sites' `status` at first called that a backlog that ends by itself, and now names both causes.
 
 **Test.** `StorageFaultScenarioTest.siteWhoseDisksAllHangCountsAsCutOff`.
 

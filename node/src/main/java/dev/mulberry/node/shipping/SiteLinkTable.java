@@ -61,7 +61,8 @@ public final class SiteLinkTable {
                 Optional.of(
                         status.route() == SiteLinkStatus.Route.NONE
                                 ? "have no contact with site " + site + "."
-                                : "are exchanging a backlog with site " + site + ". This ends by itself.");
+                                : "are exchanging a backlog with site " + site
+                                        + ", which ends by itself, or that site cannot log events. If this lasts, check its disks and clocks.");
             case FUTURE_TIMESTAMP ->
                 Optional.of("delay events of site " + site
                         + " that are stamped in the future. Compare the sites' clocks and NTP servers.");

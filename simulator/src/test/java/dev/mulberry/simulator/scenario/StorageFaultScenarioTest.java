@@ -28,6 +28,8 @@ class StorageFaultScenarioTest extends Scenario {
 
         assertThat(buyLocally(trader, 1)).isZero();
         assertThat(getEngine("a").isReachable(1)).isFalse();
+        assertThat(listProblems())
+                .anyMatch(problem -> problem.startsWith("a") && problem.contains("cannot log events"));
     }
 
     @Test
