@@ -12,7 +12,10 @@ nodes use full-size reads, and were not affected.
 **Fix.** The interval follows from the size of a read. The limit, the workload and the load that the seeds feign are unchanged. Ending that
 load at the heal, or a longer limit, would have weakened the check.
 
-**Test.** `TransferThrottleTest`. The change shifts that seed.
+**Review.** An independent tester (a model) found that this had weakened the simulator. It changed only simulated timing: the pause after a
+read fell from 8 ms to at most 125 microseconds, during the faults too, so fewer of them overlapped a transfer or a queued read. Seeds now
+keep the pause of 8 ms during the faults and for 10 s after the heal, half of the limit. Only the rest is copied at the real byte rate.
 
-**Cost.** Nothing in production. Simulated transfers on busy nodes end sooner, so fewer faults overlap them; slow disks and links still
-prolong them.
+**Tests.** `TransferThrottleTest` and `SlowTransferScenarioTest`.
+
+**Cost.** Nothing in production. A seed no longer fails merely because its history cannot be copied in 20 s at 128 kB/s.

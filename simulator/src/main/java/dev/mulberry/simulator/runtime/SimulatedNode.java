@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
 
+    /** The ratio of a real node's read to the smallest simulated one. */
+    private static final int MAX_TRANSFER_SLOWDOWN = 128;
+
     private final SortedMap<Integer, Shard> shardsById = new TreeMap<>();
     private final List<ReplacedHost> replacedHosts = new ArrayList<>();
     private final Cluster cluster;
@@ -39,6 +42,7 @@ public final class SimulatedNode {
     private boolean isDiskHung;
     private boolean isArchiveHung;
     private double busyShare;
+    private long slowTransferEndNanos;
     private @Nullable NodeProcess process;
 
     SimulatedNode(Cluster cluster, NodeConfig config) {
@@ -195,6 +199,11 @@ public final class SimulatedNode {
         busyShare = share;
     }
 
+    /** For {@code duration} from now, makes the node pause as long after a scaled read as after a real one, while it is busy. */
+    public void slowDownTransfers(Duration duration) {
+        slowTransferEndNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
+    }
+
     public void setDiskLatency(Duration typicalLatency) {
         diskLatencyNanos = typicalLatency.toNanos();
     }
@@ -231,6 +240,12 @@ public final class SimulatedNode {
 
     long getDiskLatencyNanos() {
         return diskLatencyNanos;
+    }
+
+    int getTransferSlowdown() {
+        return cluster.getScheduler().getNowNanos() < slowTransferEndNanos
+                ? Math.min(config.settings().bufferScale(), MAX_TRANSFER_SLOWDOWN)
+                : 1;
     }
 
     double getBusyShare() {
