@@ -14,4 +14,11 @@ show that it was still closed when the other site ran the close.
 
 **Test.** `OperatorChangeScenarioTest.secondChangeRunsAtTheHealOnlyIfTheCutOffSiteHadEndedTheFirst`.
 
-**Cost.** The rule compares two sites' clocks. If the resume arrives apart from the close, the close still runs.
+**Cost.** The rule compares two sites' clocks.
+
+**Open.** If c resumes no later than 1 s after the other side's close, that close still runs at the heal
+(`MissedChangeScenarioTest.briefCloseOnBothSidesRunsOnceAfterAMissedResume`). The same changes and times result if c's operator only repeated
+the first close, and a site with a slower clock closed after c had resumed. That close must run.
+
+The checker's exemption has no margin of 1 s, because it compares event timestamps, which can differ by as much from the commands' times.
+`MissedChangeScenarioTest.missedCloseIsSkippedOnlyIfTheEarlierOneOutlastedItByOneSecond` checks the margin.

@@ -13,3 +13,6 @@ A node hands changes to its shards only at a head that its leader announced, so 
 **Test.** `OperatorChangeScenarioTest`.
 
 **Cost.** One field in the control schema, used from rules version 5. The `epoch` of `POSTINGS_WITHDRAWN` is now the close's number. `changes` lists a renumbered close twice.
+
+**Open.** Until every site is upgraded, such a close still runs twice (`RulesUpgradeScenarioTest`). A site of release 0.5.0 counts both, and
+its `POSTINGS_WITHDRAWN` event cancels every site's postings whatever the others decide.

@@ -238,13 +238,15 @@ public final class CommandWriter {
                 .limit();
     }
 
-    public int writeOperatorCutoff(long controlVersion, int accountId, boolean cancelPostings, long wallNanos) {
+    public int writeOperatorCutoff(
+            long controlVersion, int accountId, boolean cancelPostings, long wallNanos, long endWallNanos) {
         return new OperatorCutoffCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .controlVersion(controlVersion)
                 .wallNanos(wallNanos)
                 .accountId(accountId)
                 .cancelPostings(encodeFlag(cancelPostings))
+                .endWallNanos(endWallNanos)
                 .limit();
     }
 

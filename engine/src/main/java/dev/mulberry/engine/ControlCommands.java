@@ -165,9 +165,12 @@ final class ControlCommands {
                 && command.controlVersion() > controls.getVersion()
                 && command.accountId() >= 0
                 && command.wallNanos() > 0) {
-            lifecycle
-                    .getOperatorCutoffs()
-                    .applyCutoff(command.accountId(), command.cancelPostings() != 0, command.wallNanos());
+            OperatorCutoffs cutoffs = lifecycle.getOperatorCutoffs();
+            if (command.endWallNanos() > 0) {
+                cutoffs.extendCutoff(command.accountId(), command.wallNanos(), command.endWallNanos());
+            } else {
+                cutoffs.applyCutoff(command.accountId(), command.cancelPostings() != 0, command.wallNanos());
+            }
         }
     }
 

@@ -41,14 +41,17 @@ public final class OperatorCutoffs {
             withdrawals.expireOrdersBefore(localLimit + 1);
         }
         if (cancelPostings) {
-            // A node without reference time can date a change in the future.
-            long nowNanos =
-                    Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
-            scopes.addOperatorCutoff(
-                    withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS),
-                    localLimit,
-                    Math.min(wallNanos, nowNanos) - CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS);
+            coverPostings(accountId, localLimit, computeLimitBefore(wallNanos));
         }
+        sweep.startSweep(accountId);
+    }
+
+    /** Once the change has ended, also covers other sites' postings that may precede it and certainly precede {@code endWallNanos}. */
+    public void extendCutoff(int accountId, long wallNanos, long endWallNanos) {
+        coverPostings(
+                accountId,
+                /* localLimit= */ 0,
+                Math.min(wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS, computeLimitBefore(endWallNanos)));
         sweep.startSweep(accountId);
     }
 
@@ -60,5 +63,16 @@ public final class OperatorCutoffs {
                         || scopes.coversLastEvent(Withdrawals.ALL_ACCOUNTS, origin))) {
             sweep.startSweep(event.getAccountId());
         }
+    }
+
+    private void coverPostings(int accountId, long localLimit, long remoteLimit) {
+        scopes.addOperatorCutoff(withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS), localLimit, remoteLimit);
+    }
+
+    /** Returns the highest timestamp that precedes {@code wallNanos} whatever the clocks' offsets. */
+    private long computeLimitBefore(long wallNanos) {
+        // A node without reference time can date a change in the future.
+        long nowNanos = Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
+        return Math.min(wallNanos, nowNanos) - CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
     }
 }

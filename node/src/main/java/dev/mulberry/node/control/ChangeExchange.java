@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.ChangeLog.Prefix;
+import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.control.codec.ChangeBatchEncoder;
 import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
@@ -38,6 +39,7 @@ final class ChangeExchange {
     private static final long LEADER_TIMEOUT_NANOS = 2 * ANNOUNCE_INTERVAL_NANOS;
     private static final long HEAD_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_ANNOUNCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int BATCH_BYTES = 768 * 1024;
 
     /** What this node knows about one site's control group. */
@@ -64,6 +66,13 @@ final class ChangeExchange {
 
         /** The time since which every head has had more changes than this node. */
         long behindSinceNanos;
+
+        /** Until then, the rest of the source's log is awaited, because it may end a restriction that was just imported. */
+        long importDeadlineNanos;
+
+        boolean isImportAwaited(long nowNanos) {
+            return nowNanos < importDeadlineNanos && cursor.count() < head.count();
+        }
     }
 
     private final NodeContext node;
@@ -268,6 +277,8 @@ final class ChangeExchange {
                 return;
             } else if (!importChange(change)) {
                 return;
+            } else if (isNewRestriction(change) && nowNanos >= source.importDeadlineNanos) {
+                source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
             }
             source.cursor = source.cursor.withChange(change);
         }
@@ -275,6 +286,11 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos;
             fetchIfBehind(site, nowNanos);
         }
+    }
+
+    private boolean isNewRestriction(Change change) {
+        return change.getMessage().getTemplateId() == AddRestrictionDecoder.TEMPLATE_ID
+                && !group.getLog().containsChange(change.getId());
     }
 
     /** Returns whether {@code change} retires a site other than {@code sourceSite}, and this site lacks it. */
@@ -308,6 +324,9 @@ final class ChangeExchange {
         // An import that is proposed but unapplied is missing from the head, and the writer relies on complete heads.
         if (!group.isLeader() || !isSiteAdmitted() || group.hasUnappliedChanges()) {
             return Loop.NO_DEADLINE;
+        }
+        if (sources.stream().anyMatch(source -> source.isImportAwaited(nowNanos))) {
+            return nowNanos + HEAD_FETCH_INTERVAL_NANOS;
         }
         Prefix head = group.getLog().getHead();
         if (nowNanos >= nextAnnounceNanos || !head.equals(announcedHead)) {

@@ -142,7 +142,11 @@ final class ShardControlService implements ShardService {
         if (engine.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION && engine.getControlVersion() > 0) {
             data.getCutoffsAfter(engine.getControlVersion())
                     .forEach(cutoff -> proposeCommand(commands.writeOperatorCutoff(
-                            cutoff.version(), cutoff.accountId(), cutoff.cancelPostings(), cutoff.wallNanos())));
+                            cutoff.version(),
+                            cutoff.accountId(),
+                            cutoff.cancelPostings(),
+                            cutoff.wallNanos(),
+                            cutoff.endWallNanos())));
         }
     }
 

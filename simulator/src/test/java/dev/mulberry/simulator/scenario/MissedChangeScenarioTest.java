@@ -12,10 +12,13 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A close or disable ends what was accepted before it, even at a site that has run another one with the same number. */
 class MissedChangeScenarioTest extends Scenario {
@@ -96,6 +99,51 @@ class MissedChangeScenarioTest extends Scenario {
         assertThat(buy(connectTrader("b"), 90)).isEqualTo(90);
     }
 
+    @ParameterizedTest
+    @CsvSource({"close, cancel-postings", "accounts.disable, dealer-1"})
+    void operatorsSiteDoesNotFillAPostingFromJustBeforeTheChange(String command, String argument) {
+        assertThat(fillPostingFromJustBeforeChange(command, argument, 3_000)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("the posting's timestamp does not show whether it preceded the disable or followed the enable")
+    void operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable() {
+        assertThat(fillPostingFromJustBeforeChange("accounts.disable", "dealer-1", 300))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"close, '', true", "accounts.disable, trader-1, true", "accounts.disable, trader-1, false"})
+    void changeOnBothSidesRunsOnceIfItsEndIsInALaterBatch(String command, String argument, boolean missesAnEnd) {
+        SimulatedClient trader = connectTrader("c");
+        if (missesAnEnd) {
+            cutOffSiteCDuringChange(command, argument);
+        } else {
+            dropMessages(Links.around("c"));
+        }
+        runCommand("a", command, argument);
+        // This change fills a batch.
+        simulation.awaitResult(simulation.getOperator("a").addAccounts(60));
+        simulation.awaitResult(sendReversal("a", command, argument));
+        runAndReverseCommand("c", command, argument);
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        healLinks();
+
+        assertThat(order.isFinal()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, true", "1100, false"})
+    void missedCloseIsSkippedOnlyIfTheEarlierOneOutlastedItByOneSecond(int resumeDelayMillis, boolean runs) {
+        assertThat(isSecondCloseRunAtTheHeal(List.of("a"), resumeDelayMillis)).isEqualTo(runs);
+    }
+
+    @Test
+    @ExpectedToFail("a close during an earlier one counts as its repeat, and clocks may differ by 1 s")
+    void briefCloseOnBothSidesRunsOnceAfterAMissedResume() {
+        assertThat(isSecondCloseRunAtTheHeal(List.of("a", "c"), 500)).isFalse();
+    }
+
     @Test
     void renumberedCloseRunsAtASiteThatReceivesItWithItsResume() {
         Fault cut = dropMessages(Links.around("c"));
@@ -144,6 +192,43 @@ class MissedChangeScenarioTest extends Scenario {
         assertThat(getEngine("c").getCloseCount()).isEqualTo(2);
     }
 
+    /** Returns the quantity that site a fills at the heal. Site c has yet to notice the cut, so it gives site a a share. */
+    private long fillPostingFromJustBeforeChange(String command, String argument, int durationMillis) {
+        SimulatedClient dealer = connectDealer("c");
+        dropMessages(Links.around("c"));
+        postOffer(dealer, 90);
+        var _ = simulation.getOperator("a").runCommand(command, argument);
+        runForMillis(durationMillis);
+        simulation.awaitResult(sendReversal("a", command, argument));
+        TrackedRequest<Order> order = placeRestingOrder(connectTrader("a"));
+        simulation.getNetwork().healAll();
+        dropMessages(Links.around("c").and(Scenario::isChangeBatch));
+        runForMillis(1_000);
+        healLinks();
+        return order.getFilledQuantity();
+    }
+
+    private boolean isSecondCloseRunAtTheHeal(List<String> closingSites, int resumeDelayMillis) {
+        SimulatedClient trader = connectTrader("c");
+        runCommand("c", "status");
+        cutOffSiteCDuringChange("close", "");
+        for (String site : closingSites) {
+            var _ = simulation.getOperator(site).runCommand("close", "");
+        }
+        runForMillis(resumeDelayMillis);
+        runCommand("c", "resume", "");
+        runCommand("a", "resume", "");
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        healLinks();
+        return order.isFinal();
+    }
+
+    private void cutOffSiteCDuringChange(String command, String argument) {
+        runCommand("a", command, argument);
+        dropMessages(Links.around("c"));
+        simulation.awaitResult(sendReversal("a", command, argument));
+    }
+
     private void replaceSiteC() {
         destroySite("c");
         simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
@@ -158,11 +243,13 @@ class MissedChangeScenarioTest extends Scenario {
 
     private void runAndReverseCommand(String site, String command, String argument) {
         runCommand(site, command, argument);
-        if (command.equals("close")) {
-            runCommand(site, "resume", "");
-        } else {
-            runCommand(site, "accounts.enable", argument);
-        }
+        simulation.awaitResult(sendReversal(site, command, argument));
+    }
+
+    private CompletableFuture<String> sendReversal(String site, String command, String argument) {
+        return command.equals("close")
+                ? simulation.getOperator(site).runCommand("resume", "")
+                : simulation.getOperator(site).runCommand("accounts.enable", argument);
     }
 
     private TrackedRequest<Order> placeRestingOrder(SimulatedClient trader) {

@@ -11,11 +11,14 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RulesUpgradeScenarioTest extends Scenario {
     @Test
@@ -41,6 +44,30 @@ class RulesUpgradeScenarioTest extends Scenario {
         runForMillis(2_500);
 
         assertThat(postingCount).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("closes are counted as release 0.5.0 counts them until every site is upgraded")
+    void closeOnBothSidesRunsOnceBeforeEverySiteIsUpgraded() throws IOException {
+        simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4), 1, null);
+        for (SimulatedNode node : simulation.getLiveNodes()) {
+            RulesVersionFile.writeVersion(node.getDisk(), 4);
+        }
+        Fault oldRelease = dropVersionCallsOf("c4");
+        startCluster(simulation);
+        Fault cut = dropMessages(Links.around("b"));
+        for (String site : List.of("a", "b")) {
+            runCommand(site, "close", "cancel-postings");
+            runCommand(site, "resume", "");
+        }
+        postOffer(connectDealer("b"), 90);
+        cut.heal();
+        runForMillis(4_000);
+        long postingCount = getEngine("b").getPostingCount();
+        oldRelease.heal();
+        runForMillis(2_500);
+
+        assertThat(postingCount).isOne();
     }
 
     @Test
