@@ -31,6 +31,7 @@ import dev.mulberry.protocol.RequestIdOrder;
  */
 final class Amends {
     private static final int SOLD_OUT_RULES_VERSION = 4;
+    private static final int WITHDRAWAL_REVIEW_RULES_VERSION = 5;
 
     /** Far above the time that a forward takes between connected sites, whatever their clocks. */
     private static final long MAX_PROMPT_FORWARD_NANOS = 2000 * ShardClock.NANOS_PER_MILLI;
@@ -42,11 +43,12 @@ final class Amends {
     private final PendingRequests pending;
     private final EventLog log;
     private final PostingMaintenance maintenance;
+    private final WithdrawnRows withdrawnRows;
     private final RequestRules rules;
     private final int localSite;
     private final Request supersededAmend = new Request();
 
-    Amends(ShardState state, EventLog log, PostingMaintenance maintenance) {
+    Amends(ShardState state, EventLog log, PostingMaintenance maintenance, WithdrawnRows withdrawnRows) {
         this.state = state;
         postings = state.postings();
         membership = state.membership();
@@ -54,6 +56,7 @@ final class Amends {
         pending = state.pending();
         this.log = log;
         this.maintenance = maintenance;
+        this.withdrawnRows = withdrawnRows;
         rules = new RequestRules(state);
         localSite = state.getLocalSite();
     }
@@ -102,6 +105,17 @@ final class Amends {
                 && state.requests().findFirstEventIndex(amend.accountId, amend.targetRequestId, amend.instrumentId) > 0;
     }
 
+    /** Does the work of a sweep that has yet to reach {@code posting}, and returns whether that has cancelled it. */
+    private boolean closeIfWithdrawn(int posting) {
+        if (posting == NO_ROW
+                || state.controls().getRulesVersion() < WITHDRAWAL_REVIEW_RULES_VERSION
+                || !state.withdrawals().coversPosting(posting)) {
+            return false;
+        }
+        withdrawnRows.reviewPosting(posting);
+        return !postings.isLive(posting) || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED);
+    }
+
     /** The review that closes a sold-out posting can be behind other work, and an increase must not revive it meanwhile. */
     private boolean closeIfSoldOut(Request amend, int posting) {
         if (posting == NO_ROW
@@ -124,7 +138,9 @@ final class Amends {
     }
 
     private void executeOrForward(Request amend, int posting, boolean isInherited) {
-        Reason reason = closeIfSoldOut(amend, posting) ? Reason.TARGET_CLOSED : checkTarget(amend, posting);
+        Reason reason = closeIfWithdrawn(posting) || closeIfSoldOut(amend, posting)
+                ? Reason.TARGET_CLOSED
+                : checkTarget(amend, posting);
         if (reason != Reason.NONE) {
             amend.reject(log, reason);
         } else if (postings.getHome(posting) != localSite

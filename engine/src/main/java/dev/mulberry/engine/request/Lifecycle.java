@@ -61,9 +61,9 @@ public final class Lifecycle {
         this.log = log;
         maintenance = new PostingMaintenance(state, log, mover);
         cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
-        amends = new Amends(state, log, maintenance);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
         withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
+        amends = new Amends(state, log, maintenance, withdrawnRows);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
