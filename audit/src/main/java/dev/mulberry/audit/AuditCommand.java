@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
         description = "Trades on three sites under faults, and checks what the clients saw against docs/guarantees.md."
                 + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
+    private static final int MAX_JOIN_ATTEMPTS = 8;
     private static final int MIN_STALLED_REQUESTS_PER_SECOND = 100;
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
@@ -233,9 +235,18 @@ public final class AuditCommand implements Callable<Integer> {
         run.moveFixGateway(survivor);
         operator.runOperatorCommand("site.retire", Protocol.formatSite(site)).join();
         if (replacesSite) {
-            operator.runOperatorCommand("site.join", Protocol.formatSite(site)).join();
+            joinSite(operator, site, MAX_JOIN_ATTEMPTS).join();
             faults.startReplacement(site, run.getRecorder().getInitialIncarnation(site) + 1);
         }
+    }
+
+    /** A node refuses the join if the retired site's logs take longer to close than it waits. */
+    private static CompletableFuture<String> joinSite(Session operator, int site, int attemptCount) {
+        CompletableFuture<String> result = operator.runOperatorCommand("site.join", Protocol.formatSite(site));
+        return result.exceptionallyCompose(
+                failure -> attemptCount > 1 && failure.toString().contains("are not closed")
+                        ? joinSite(operator, site, attemptCount - 1)
+                        : result);
     }
 
     private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException, InterruptedException {

@@ -195,14 +195,20 @@ public final class ControlLoop implements Loop {
         server.registerCommand(
                 name,
                 scope,
-                (invocation, rows) -> commitEdit(scope, invocation.operatorId(), changes -> {
-                    if (state.getLog().containsChange(invocation.commandId())) {
-                        return name + " was applied before the command was resent";
-                    }
-                    String summary = edit.apply(rows, changes);
-                    changes.completeCommand(invocation.commandId());
-                    return summary;
-                }));
+                (invocation, rows) -> commitCommand(scope, invocation, changes -> edit.apply(rows, changes)));
+    }
+
+    /** Commits {@code edit}, unless an earlier copy of {@code invocation} has. */
+    CompletableFuture<ChangeResult> commitCommand(
+            Scope scope, Invocation invocation, Function<ChangeSet, String> edit) {
+        return commitEdit(scope, invocation.operatorId(), changes -> {
+            if (state.getLog().containsChange(invocation.commandId())) {
+                return invocation.command() + " was applied before the command was resent";
+            }
+            String summary = edit.apply(changes);
+            changes.completeCommand(invocation.commandId());
+            return summary;
+        });
     }
 
     CompletableFuture<SortedMap<Integer, String>> callAllNodes(Duration timeout, String command, String... arguments) {

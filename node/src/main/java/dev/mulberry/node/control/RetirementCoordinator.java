@@ -39,6 +39,9 @@ final class RetirementCoordinator implements PeriodicService {
     /** Outlasts an election. With the other timeouts, a command ends before its forward to the leader does. */
     private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(4);
 
+    /** How long a join waits for the shards to complete the retirement. */
+    private static final Duration LOG_CLOSURE_TIMEOUT = Duration.ofSeconds(8);
+
     private static final Duration SURVEY_INTERVAL = Duration.ofMillis(250);
     private static final Duration CONSENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -82,6 +85,7 @@ final class RetirementCoordinator implements PeriodicService {
 
     void registerCommands(CommandServer server) {
         server.registerCommand("site.retire", Scope.SITE_LEADER, this::retireSite);
+        server.registerCommand("site.join", Scope.SITE_LEADER, this::joinSite);
         server.registerCommand(
                 CONSENT_COMMAND,
                 Scope.SITE_LEADER,
@@ -141,6 +145,31 @@ final class RetirementCoordinator implements PeriodicService {
         return attempt.result();
     }
 
+    private CompletableFuture<ChangeResult> joinSite(Invocation invocation, List<Arguments> rows) {
+        int target = VenueCommands.parseOtherSite(rows.getFirst(), node);
+        return awaitClosedLogs(target, loop.getTimeSource().getMonotonicNanos() + LOG_CLOSURE_TIMEOUT.toNanos())
+                .thenCompose(survey -> control.commitCommand(
+                        Scope.SITE_LEADER, invocation, changes -> VenueCommands.joinSite(target, survey, changes)));
+    }
+
+    /** Returns a future for the first survey that shows no incomplete retirement of {@code target}, or that ends after {@code expiryNanos}. */
+    private CompletableFuture<SiteLinkSurvey> awaitClosedLogs(int target, long expiryNanos) {
+        return surveySurvivors(target).thenCompose(survey -> {
+            SiteState current = state.getData().getSiteState(target);
+            return !current.retired()
+                            || survey.areLogsClosed(target, current.incarnation())
+                            || loop.getTimeSource().getMonotonicNanos() >= expiryNanos
+                    ? CompletableFuture.completedFuture(survey)
+                    : waitUntil(() -> false, SURVEY_INTERVAL).thenCompose(_ -> awaitClosedLogs(target, expiryNanos));
+        });
+    }
+
+    private CompletableFuture<SiteLinkSurvey> surveySurvivors(int target) {
+        return status.surveyLinks(node.getTopology().getNodeIds().stream()
+                .filter(nodeId -> NodeId.getSite(nodeId) != target)
+                .toList());
+    }
+
     private void writeProposal(Invocation invocation, RetirementProposal proposal, ChangeSet changes) {
         if (isDecided(invocation, proposal)) {
             return;
@@ -157,10 +186,7 @@ final class RetirementCoordinator implements PeriodicService {
         if (!proposal.isOpen(state)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        List<Integer> survivorNodeIds = node.getTopology().getNodeIds().stream()
-                .filter(nodeId -> NodeId.getSite(nodeId) != proposal.target())
-                .toList();
-        return status.surveyLinks(survivorNodeIds).thenCompose(survey -> {
+        return surveySurvivors(proposal.target()).thenCompose(survey -> {
             Optional<String> obstacle = findObstacle(survey, proposal);
             if (obstacle.isEmpty()) {
                 return requestConsent(proposal);

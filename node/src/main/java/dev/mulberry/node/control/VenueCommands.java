@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,10 +37,6 @@ final class VenueCommands {
                 Scope.SITE_LEADER,
                 (rows, changes) -> closeVenue(rows.getFirst().getText(0), changes, node));
         control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
-        control.registerEdit(
-                "site.join",
-                Scope.SITE_LEADER,
-                (rows, changes) -> joinSite(parseOtherSite(rows.getFirst(), node), changes));
     }
 
     private static String haltTrading(String symbol, ChangeSet changes) {
@@ -101,7 +98,8 @@ final class VenueCommands {
         return "applied " + policy;
     }
 
-    private static String joinSite(int site, ChangeSet changes) {
+    /** The answer tells an operator to empty the retired site's disks, so {@code survey} must show that its logs are closed. */
+    static String joinSite(int site, SiteLinkSurvey survey, ChangeSet changes) {
         SiteState current = changes.getData().getSiteState(site);
         if (current.equals(SiteState.INITIAL)) {
             throw new CommandException(
@@ -110,6 +108,12 @@ final class VenueCommands {
         if (!current.retired()) {
             return "site " + NodeId.formatSiteName(site) + " is already active as incarnation " + current.incarnation()
                     + "; nothing changed";
+        }
+        if (!survey.areLogsClosed(site, current.incarnation())) {
+            throw new CommandException(
+                    Reason.UNAVAILABLE,
+                    "the logs of site " + NodeId.formatSiteName(site)
+                            + " are not closed, so its data directories may hold the only copy of confirmed fills. Nothing changed; see `mulberry status`");
         }
         int incarnation = current.incarnation() + 1;
         changes.setSiteState(site, new SiteState(incarnation, false));

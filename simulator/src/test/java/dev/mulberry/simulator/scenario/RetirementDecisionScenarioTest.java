@@ -123,7 +123,10 @@ class RetirementDecisionScenarioTest extends Scenario {
         Fault cut = dropMessages(selectChanges("a", consentingSite));
         runForMillis(35_000);
         assertThatThrownBy(() -> firstCommand.getNow("unanswered")).hasMessageContaining("OUTCOME_UNKNOWN");
-        assertThat(runCommand("a", "site.join", "c")).contains("joins as incarnation 1");
+        assertThatThrownBy(() -> simulation.awaitResult(simulation
+                        .getOperator("a")
+                        .sendQuery(Queries.runOperatorCommand("site.join", List.of(List.of("c"))))))
+                .hasMessageContaining("the logs of site c are not closed");
         simulation.declareSiteLost("a");
 
         var _ = sendRetireCommand(operatorSite, "a");
