@@ -100,6 +100,9 @@ final class PriorityCheck implements SiteReplay.Listener {
         BookFields fields = event.book();
         switch (event.type()) {
             case "POSTED" -> addPosting(event);
+            case "PRIORITY_INHERITED" ->
+                updatePosting(
+                        PostingId.ofRequest(event), posting -> posting.priorityTimestamp = fields.priorityTimestamp());
             case "REPRICED", "AMENDED" ->
                 updatePosting(PostingId.ofTarget(event), posting -> {
                     posting.addShare(-fields.getQuantity(site));

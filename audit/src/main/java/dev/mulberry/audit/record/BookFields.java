@@ -27,6 +27,7 @@ public record BookFields(
         long timestampB,
         long timestampC,
         long ageMillis,
+        long priorityTimestamp,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */
     public record Item(int postingAccountId, long postingRequestId, long quantity) {}

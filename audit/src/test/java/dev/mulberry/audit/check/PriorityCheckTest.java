@@ -22,6 +22,23 @@ class PriorityCheckTest extends CheckFixture {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ranksPostingByItsInheritedPriority(boolean fillsReplacement) {
+        builder.shareOfSiteA = 5;
+        long priorityTimestamp = builder.nowNanos;
+        Post other = builder.addPosting(SITE_A, 5);
+        Post replacement = builder.addPosting(SITE_A, 5);
+        builder.addInheritedPriority(SITE_A, replacement, priorityTimestamp);
+
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), fillsReplacement ? replacement : other);
+        builder.answerCancel(
+                SITE_A, builder.sendCancel(SITE_A, fillsReplacement ? other : replacement), ReportType.CANCELLED, 0);
+
+        assertThat(builder.findViolatedRules())
+                .containsExactlyElementsOf(fillsReplacement ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
     @Test
     void distinguishesPostingsOfTwoAccountsWithOneRequestId() {
         Post post = builder.addPosting(SITE_A, 5);

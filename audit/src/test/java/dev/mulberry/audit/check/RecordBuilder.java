@@ -141,7 +141,7 @@ final class RecordBuilder {
     /** Adds a cancel-on-disconnect that covers the dealer's postings so far. */
     void addWithdrawal(int site) {
         long limit = ++nowNanos;
-        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, 0, null);
+        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, 0, 0, null);
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 limit,
@@ -163,12 +163,22 @@ final class RecordBuilder {
     }
 
     void addRepeatedMassCancel(int site, long requestId, int ageMillis) {
-        BookFields fields = new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ageMillis, null);
+        BookFields fields = new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ageMillis, 0, null);
+        addDealerEvent(site, "MASS_CANCELLED", requestId, fields);
+    }
+
+    void addInheritedPriority(int site, Post post, long priorityTimestamp) {
+        BookFields fields =
+                new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, priorityTimestamp, null);
+        addDealerEvent(site, "PRIORITY_INHERITED", post.requestId(), fields);
+    }
+
+    private void addDealerEvent(int site, String type, long requestId, BookFields fields) {
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 ++nowNanos,
                 nowNanos,
-                "MASS_CANCELLED",
+                type,
                 dealer.accountId(),
                 requestId,
                 0,
@@ -207,6 +217,7 @@ final class RecordBuilder {
                 lastPositions[0],
                 lastPositions[1],
                 lastPositions[2],
+                0,
                 0,
                 0,
                 0,
@@ -359,6 +370,7 @@ final class RecordBuilder {
     }
 
     static BookFields createBookFields(long targetRequestId, long quantityA) {
-        return new BookFields(BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+        return new BookFields(
+                BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
     }
 }

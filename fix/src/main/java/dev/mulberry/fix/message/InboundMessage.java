@@ -119,6 +119,10 @@ public final class InboundMessage extends InboundFields {
         return violation;
     }
 
+    public Instant getArrivalTime() {
+        return arrivalTime;
+    }
+
     public @Nullable Instant getSendingTime() {
         return sendingTime;
     }

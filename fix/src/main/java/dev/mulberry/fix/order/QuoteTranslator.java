@@ -178,8 +178,12 @@ final class QuoteTranslator {
             if (!sides.isEmpty()) {
                 unknownOrderCheck.requireFirstCopy(message, sides.getFirst().instrument());
             }
-            Map<Side, FixOrder> repricedSides = selectRepricedSides(sides, lastSides);
-            requireValidSides(sides, repricedSides.values(), Booking.parseBooking(message));
+            Map<Side, FixOrder> currentSides = new EnumMap<>(Side.class);
+            lastSides.stream()
+                    .filter(FixOrder::isCurrentQuote)
+                    .forEach(order -> currentSides.put(order.terms().side(), order));
+            Map<Side, FixOrder> repricedSides = selectRepricedSides(sides, currentSides.values());
+            requireValidSides(sides, repricedSides.values(), message);
             // Cancels come first, so that no old side can trade beside a new one.
             withdrawSides(
                     lastSides.stream()
@@ -187,7 +191,7 @@ final class QuoteTranslator {
                                     !repricedSides.containsKey(order.terms().side()))
                             .toList(),
                     change);
-            sides.forEach(terms -> placeSide(message, change, terms, repricedSides.get(terms.side())));
+            sides.forEach(terms -> placeSide(message, change, terms, currentSides.get(terms.side())));
             return null;
         } catch (RequestRefusal refusal) {
             change.entry().listPossibleSymbols().forEach(symbol -> withdrawSides(listLastSides(symbol), change));
@@ -195,21 +199,22 @@ final class QuoteTranslator {
         }
     }
 
-    private static Map<Side, FixOrder> selectRepricedSides(List<Terms> sides, List<FixOrder> lastSides) {
+    private static Map<Side, FixOrder> selectRepricedSides(List<Terms> sides, Collection<FixOrder> currentSides) {
         Map<Side, FixOrder> repricedSides = new EnumMap<>(Side.class);
-        for (FixOrder order : lastSides) {
+        for (FixOrder order : currentSides) {
             Side side = order.terms().side();
-            if (order.isCurrentQuote() && sides.stream().anyMatch(terms -> terms.side() == side && isReprice(terms))) {
+            if (sides.stream().anyMatch(terms -> terms.side() == side && isReprice(terms))) {
                 repricedSides.put(side, order);
             }
         }
         return repricedSides;
     }
 
-    private void requireValidSides(List<Terms> sides, Collection<FixOrder> repricedSides, @Nullable Booking booking)
+    private void requireValidSides(List<Terms> sides, Collection<FixOrder> repricedSides, InboundMessage message)
             throws RequestRefusal {
+        Booking booking = Booking.parseBooking(message);
         for (Terms terms : sides) {
-            instrumentChecks.requireValidTerms(terms);
+            instrumentChecks.requireValidTerms(terms, message.getArrivalTime());
         }
         if (!sides.isEmpty() && repricedSides.isEmpty() && sides.stream().allMatch(QuoteTranslator::isReprice)) {
             throw new RequestRefusal(Reason.UNKNOWN_TARGET, "there is no quote to reprice, so a price needs a size");
@@ -227,16 +232,15 @@ final class QuoteTranslator {
         }
     }
 
-    private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder repriced) {
-        if (repriced != null) {
-            long amendId = venue.sendRequest(Kind.AMEND, "", repriced, terms);
-            orders.saveOrder(repriced.withRepriceSent(amendId));
+    /** @param current the side that stood until this message. One that was withdrawn earlier has lost its time priority */
+    private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder current) {
+        if (current != null && isReprice(terms)) {
+            long amendId = venue.sendRequest(Kind.AMEND, "", current, terms);
+            orders.saveOrder(current.withRepriceSent(amendId));
             change.requestIds().add(amendId);
-            change.orderIds().add(repriced.id());
+            change.orderIds().add(current.id());
         } else if (!isReprice(terms)) {
-            long replacedId = orders.findQuote(terms.instrument().symbol(), terms.side())
-                    .map(FixOrder::id)
-                    .orElse(0L);
+            long replacedId = current == null ? 0 : current.id();
             FixOrder order = venue.sendNewOrder("", terms, Booking.parseBooking(message), replacedId);
             orders.saveQuote(order.withNewQuote(
                     message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD)));

@@ -165,8 +165,9 @@ final class RequestTranslator {
                     Reason.OVERLOADED, "the session has " + MAX_PENDING_REPLACE_COUNT + " pending replaces");
         } else {
             if (terms.quantity() > order.filledQuantity()) {
-                instrumentChecks.requireNoHalt(terms);
-                instrumentChecks.requireValidTerms(terms.subtractFills(order.filledQuantity()));
+                instrumentChecks.requireNoHalt(terms, message.getArrivalTime());
+                instrumentChecks.requireValidTerms(
+                        terms.subtractFills(order.filledQuantity()), message.getArrivalTime());
             }
             venue.sendRequest(Kind.REPLACE, clOrdId, orders.saveOrder(order.withState(State.PENDING_REPLACE)), terms);
         }

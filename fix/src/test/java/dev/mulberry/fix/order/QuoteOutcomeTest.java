@@ -63,6 +63,23 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
     }
 
     @Test
+    void onlyASideThatWasNeverWithdrawnPassesOnItsTimePriority() {
+        String quote = "117=quote|55=BOND|132=99|134=100";
+        session.receiveQuote("S", quote);
+        Post first = session.takeRequest(Post.class);
+        session.receiveQuote("S", quote);
+        takeCancel(first);
+        Post second = session.takeRequest(Post.class);
+
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=BOND");
+        session.deliverReport(takeCancel(second), ReportType.CANCELLED);
+        session.receiveQuote("S", quote);
+
+        assertThat(second.replacedRequestId()).isEqualTo(first.requestId());
+        assertThat(session.takeRequest(Post.class).replacedRequestId()).isZero();
+    }
+
+    @Test
     void aRepriceOfAQuoteThatWasNeverLiveIsRejected() {
         session.receiveQuote("S", "117=first|55=BOND|132=99|134=100");
         session.receiveQuote("S", "117=second|55=BOND|132=98");
