@@ -65,9 +65,6 @@ public final class Database implements AutoCloseable {
     private Database(Path file, boolean readOnly) throws IOException {
         this.file = file;
         this.readOnly = readOnly;
-        if (Files.exists(getDamageFile())) {
-            throw new CorruptDataException(Files.readString(getDamageFile()));
-        }
         try {
             connection = DriverManager.getConnection(
                     "jdbc:sqlite:" + file.toUri()
@@ -83,6 +80,10 @@ public final class Database implements AutoCloseable {
         Database database = new Database(file, /* readOnly= */ false);
         try {
             database.upgradeSchema();
+            if (Files.exists(database.getDamageFile())) {
+                database.verifyAllRows();
+                Files.delete(database.getDamageFile());
+            }
         } catch (IOException | RuntimeException e) {
             database.close();
             throw e;
@@ -101,6 +102,18 @@ public final class Database implements AutoCloseable {
             MirrorTables.listCopyStatements().forEach(this::update);
         }
         update("PRAGMA user_version = " + FORMAT_VERSION);
+    }
+
+    /** SQLite also reports a read that failed with EIO as damage, so an earlier report proves none. */
+    private void verifyAllRows() throws CorruptDataException {
+        String result =
+                queryRows(row -> row.getString(1), "PRAGMA integrity_check(1)").getFirst();
+        if (!result.equals("ok")) {
+            throw recordDamage(new SQLException(result));
+        }
+        for (String sql : MirrorTables.listScanStatements()) {
+            var _ = queryRows(_ -> true, sql);
+        }
     }
 
     /** Each query sees the latest commit. */
@@ -228,7 +241,7 @@ public final class Database implements AutoCloseable {
         return failure;
     }
 
-    /** A later start would not read the damaged page before it accepts logons, so a file tells it. */
+    /** A later start would not read the damaged page before it accepts logons, so a file tells it to read all. */
     private CorruptDataException recordDamage(SQLException cause) {
         String text = file + " is damaged: " + cause.getMessage();
         CorruptDataException damage = new CorruptDataException(text, cause);

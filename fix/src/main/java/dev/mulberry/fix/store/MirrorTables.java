@@ -39,6 +39,10 @@ final class MirrorTables {
                 .toList();
     }
 
+    static List<String> listScanStatements() {
+        return TABLE_NAMES.stream().map(name -> "SELECT * FROM " + name).toList();
+    }
+
     /** Advances both results, and returns whether they have another row. */
     static boolean advanceRows(ResultSet rows, ResultSet mirrorRows) throws SQLException {
         boolean hasRow = rows.next();

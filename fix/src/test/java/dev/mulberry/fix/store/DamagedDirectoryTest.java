@@ -127,6 +127,23 @@ class DamagedDirectoryTest {
         }
     }
 
+    /** SQLite reports a failed read of an intact page as damage too. */
+    @Test
+    void opensADatabaseThatIsIntactAgain() throws Exception {
+        writeOrder(PADDING_TRANSACTION_COUNT);
+        new Store(directory).close();
+        Path file = directory.resolve("sessions.db");
+        int offset = Files.readString(file, ISO_8859_1).indexOf("placed");
+        flipBit(file, offset);
+        assertThatThrownBy(this::assertOpensWhole).hasMessageContaining("sessions.db is damaged");
+        assertRefused("sessions.db is damaged");
+
+        flipBit(file, offset);
+
+        assertOpensWhole();
+        assertThat(directory.resolve("sessions.db-damaged")).doesNotExist();
+    }
+
     /** The store is open during the damage, and has not read the page yet. */
     @ParameterizedTest
     @CsvSource({"sqlite_autoindex_requests_2, first-buy", "requests, placed"})
