@@ -259,7 +259,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         UnknownOrderCheck check = new UnknownOrderCheck(
                 state.restoreGuard(),
                 venue.getLogon().accountId(),
-                state.cursor().readResumePoint().token(),
+                () -> state.cursor().readResumePoint().token(),
                 venue::getHistory,
                 context.eventLoop());
         unknownOrderCheck.complete(check);

@@ -15,6 +15,7 @@ import dev.mulberry.protocol.ReportType;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
@@ -33,6 +34,9 @@ final class ReportTranslator {
     /** A request stays open after these, because they can be lost with their site before its final answer. */
     private static final Set<ReportType> PENDING_REPORT_TYPES =
             Set.of(ReportType.AMEND_PENDING, ReportType.CANCEL_PENDING);
+
+    /** In the log of another site, a mass cancel covers up to this much after its own timestamp. */
+    private static final long MAX_CLOCK_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final OrderStore orders;
     private final VenueRequests venue;
@@ -334,15 +338,23 @@ final class ReportTranslator {
     private void placeReplacement(FixOrder order, FixRequest request, Report cancelled) {
         Terms terms = Objects.requireNonNull(request.terms());
         if (terms.quantity() > order.filledQuantity()) {
-            // Releases up to 0.5.0 did not store the timestamp.
-            long replacedTimestamp = order.acceptedTimestamp() == 0 ? cancelled.timestamp() : order.acceptedTimestamp();
-            long liveRequestId =
-                    venue.sendReplacement(request, terms.subtractFills(order.filledQuantity()), replacedTimestamp);
+            long liveRequestId = venue.sendReplacement(
+                    request, terms.subtractFills(order.filledQuantity()), computeReplacedTimestamp(order, cancelled));
             orders.saveOrder(order.withReplacement(liveRequestId, order.clOrdId(), order.terms())
                     .withState(State.PENDING_REPLACE));
         } else {
             reportReplacement(order, request, terms.withPriceAndQuantity(terms.price(), order.filledQuantity()));
         }
+    }
+
+    /** The venue takes the result for a timestamp of this site's log. */
+    private long computeReplacedTimestamp(FixOrder order, Report cancelled) {
+        if (order.termsEventId() == null || order.acceptedTimestamp() == 0) {
+            // Releases up to 0.5.0 did not store the timestamp.
+            return cancelled.timestamp();
+        }
+        boolean acceptedHere = order.termsEventId().origin() == venue.getLogon().getSite();
+        return order.acceptedTimestamp() + (acceptedHere ? 0 : MAX_CLOCK_DIFFERENCE_NANOS);
     }
 
     private FixOrder reportReplacement(FixOrder order, @Nullable FixRequest request, Terms terms) {

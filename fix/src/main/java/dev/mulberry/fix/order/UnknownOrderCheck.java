@@ -19,10 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Keeps one connection from placing a resent order that a run which its directory lacks has placed. {@link RestoreGuard} knows the
- * reports before the logon. Requests overtake the replay of the others, so those are read from the history.
+ * reports before the saved resume token. Requests overtake the replay of the others, so those are read from the history.
  */
 public final class UnknownOrderCheck {
     private static final Set<String> ORDER_EVENT_TYPES = Set.of("POSTED", "ORDER_QUEUED", "ORDER_RESTING", "FILL");
@@ -30,19 +31,19 @@ public final class UnknownOrderCheck {
     private final Map<Instrument, CompletableFuture<Boolean>> searchesByInstrument = new HashMap<>();
     private final RestoreGuard guard;
     private final int accountId;
-    private final ResumeToken logonToken;
+    private final Supplier<ResumeToken> savedToken;
     private final Function<HistoryQuery, CompletableFuture<HistoryPage>> history;
     private final Executor eventLoop;
 
     public UnknownOrderCheck(
             RestoreGuard guard,
             int accountId,
-            ResumeToken logonToken,
+            Supplier<ResumeToken> savedToken,
             Function<HistoryQuery, CompletableFuture<HistoryPage>> history,
             Executor eventLoop) {
         this.guard = guard;
         this.accountId = accountId;
-        this.logonToken = logonToken;
+        this.savedToken = savedToken;
         this.history = history;
         this.eventLoop = eventLoop;
     }
@@ -53,7 +54,7 @@ public final class UnknownOrderCheck {
             return CompletableFuture.completedFuture(false);
         }
         HistoryQuery query = HistoryQuery.ofInstrument(instrument, HistoryView.LIVE)
-                .withAfter(logonToken.getDeliveredCursor(instrument.shard()));
+                .withAfter(savedToken.get().getDeliveredCursor(instrument.shard()));
         return searchesByInstrument
                 .compute(
                         instrument,

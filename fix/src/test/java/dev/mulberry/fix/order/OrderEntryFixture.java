@@ -53,6 +53,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private OrderEntry orderEntry;
     private long clockMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private long lastPosition;
+    private int site;
 
     OrderEntryFixture(Path directory, AccountRole role) throws IOException {
         this.directory = directory;
@@ -64,6 +65,11 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     void restartGateway() throws IOException {
         store.close();
         logOn();
+    }
+
+    void moveGateway(int newSite) throws IOException {
+        site = newSite;
+        restartGateway();
     }
 
     Store getStore() {
@@ -121,7 +127,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     EventId getLastEventId() {
-        return new EventId(0, 0, lastPosition);
+        return new EventId(0, site, lastPosition);
     }
 
     /** Gives later reports the positions of the site's replacement. */
@@ -135,7 +141,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     @Override
     public LogonDetails getLogon() {
-        return new LogonDetails(1, role, 0, 3, 1);
+        return new LogonDetails(1, role, /* nodeId= */ site << Byte.SIZE, 3, 1);
     }
 
     @Override
@@ -176,7 +182,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 new UnknownOrderCheck(
                         new RestoreGuard(new SessionProperties(store, "session"), orders),
                         getLogon().accountId(),
-                        ResumeToken.PRESENT,
+                        () -> ResumeToken.PRESENT,
                         _ -> new CompletableFuture<>(),
                         channel.eventLoop()),
                 commit,
@@ -204,7 +210,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
             default -> 0;
         };
         return new Report(
-                new EventId(0, 0, ++lastPosition),
+                new EventId(0, site, ++lastPosition),
                 TimeUnit.MICROSECONDS.toNanos(clockMicros),
                 type,
                 Reason.NONE,
@@ -224,7 +230,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 /* counterpartyRequestId= */ 1);
     }
 
-    private static InboundMessage parseMessage(String type, String fields) {
+    static InboundMessage parseMessage(String type, String fields) {
         InboundMessage message = InboundMessage.parseMessage(
                 FixText.frameBody("35=" + type + "|" + HEADER + fields + "|"), Instant.EPOCH);
         assertThat(message.getViolation()).isNull();

@@ -9,8 +9,11 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test starts with a resting order of 100 at 99, and a replace to 101 whose cancel is unanswered. */
 class TraderReplaceTest extends OrderEntryTestBase {
@@ -72,6 +75,24 @@ class TraderReplaceTest extends OrderEntryTestBase {
         session.deliverReport(replacement, ReportType.RESTING);
 
         session.expectMessages("150=5|11=replace|41=order|44=101|38=100|151=90|39=1", "150=F|11=replace|151=70");
+    }
+
+    /** A mass cancel covers up to 1 s after its own timestamp in the log of another site. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1"})
+    void aReplacementAtAnotherSiteIsDatedAfterEarlierMassCancels(int site, int expectedDelaySeconds)
+            throws IOException {
+        Order replaced = placeReplacement();
+        session.deliverReport(replaced, ReportType.RESTING);
+        session.moveGateway(site);
+        session.advanceClock(Duration.ofSeconds(10));
+        session.receiveRequest("G", "11=second|41=replace|55=BOND|54=1|40=2|44=102|38=100");
+
+        session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCELLED);
+
+        assertThat(session.takeRequest(Order.class).replacedTimestamp())
+                .isEqualTo(TimeUnit.MICROSECONDS.toNanos(replaced.requestId())
+                        + TimeUnit.SECONDS.toNanos(expectedDelaySeconds));
     }
 
     @Test
