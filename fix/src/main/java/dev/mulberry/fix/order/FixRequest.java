@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal the answer to a client's request that was rejected
  * @param pendingEventId the event that reported an amend as pending, if any
  * @param acceptanceMicros when a mass cancel was first accepted, or 0
+ * @param relayMicros when another site accepted the relayed copy of this mass cancel, or of one that covers this request, or 0
  */
 record FixRequest(
         long id,
@@ -38,7 +39,8 @@ record FixRequest(
         @Nullable QuoteBatch quotes,
         @Nullable Refusal refusal,
         @Nullable EventId pendingEventId,
-        long acceptanceMicros)
+        long acceptanceMicros,
+        long relayMicros)
         implements JsonObject.Source {
     enum Kind {
         POST,
@@ -62,7 +64,7 @@ record FixRequest(
 
     FixRequest(
             long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
-        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0);
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0);
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
@@ -77,7 +79,8 @@ record FixRequest(
                 newQuotes,
                 refusal,
                 pendingEventId,
-                acceptanceMicros);
+                acceptanceMicros,
+                relayMicros);
     }
 
     FixRequest withRefusal(RequestRefusal cause) {
@@ -93,17 +96,60 @@ record FixRequest(
                 quotes,
                 newRefusal,
                 pendingEventId,
-                acceptanceMicros);
+                acceptanceMicros,
+                relayMicros);
     }
 
     FixRequest withPendingEvent(EventId eventId) {
         return new FixRequest(
-                id, kind, clOrdId, site, orderId, targetRequestId, terms, quotes, refusal, eventId, acceptanceMicros);
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                refusal,
+                eventId,
+                acceptanceMicros,
+                relayMicros);
     }
 
     FixRequest withAcceptance(long timeMicros) {
         return new FixRequest(
-                id, kind, clOrdId, site, orderId, targetRequestId, terms, quotes, refusal, pendingEventId, timeMicros);
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                refusal,
+                pendingEventId,
+                timeMicros,
+                relayMicros);
+    }
+
+    FixRequest withRelayTime(long timeMicros) {
+        return new FixRequest(
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                refusal,
+                pendingEventId,
+                acceptanceMicros,
+                timeMicros);
+    }
+
+    boolean isCoveredByRelay() {
+        return relayMicros != 0;
     }
 
     boolean isAcceptedMassCancel() {
@@ -170,6 +216,9 @@ record FixRequest(
                 .addValue("quotes", quotes)
                 .addValue("refusal", refusal)
                 .addNumber("acceptanceMicros", acceptanceMicros);
+        if (isCoveredByRelay()) {
+            json.addNumber("relayMicros", relayMicros);
+        }
         if (pendingEventId != null) {
             json.addObject("pendingEventId", Fill.describeEventId(pendingEventId));
         }

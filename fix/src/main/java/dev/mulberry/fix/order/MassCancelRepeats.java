@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.protocol.Instrument;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -27,19 +28,44 @@ final class MassCancelRepeats {
     }
 
     void recordAcceptance(FixRequest massCancel) {
-        orders.addRequest(massCancel.withAcceptance(readClockMicros()));
+        orders.addRequest(massCancel.withAcceptance(
+                massCancel.isCoveredByRelay() ? massCancel.relayMicros() : readClockMicros()));
         closeSuperseded(massCancel);
     }
 
+    /** Returns a task that stores another site's acceptance with {@code massCancel}, and with the unanswered requests that it covers. */
+    PagedTask recordRelay(MassCancel massCancel) {
+        long timeMicros = readClockMicros();
+        return orders.scanOpenRequests(request -> {
+            boolean inScope = request.terms() == null
+                    ? massCancel.instrument() == null
+                    : request.terms().isInScope(massCancel.instrument());
+            if (inScope
+                    && request.id() <= massCancel.requestId()
+                    && (request.createsOrder() || request.kind() == FixRequest.Kind.MASS_CANCEL)
+                    && !request.isCoveredByRelay()) {
+                orders.addRequest(request.withRelayTime(timeMicros));
+            }
+        });
+    }
+
+    /** Gives the client library the age of {@code massCancel}. The caller then sends it, because a repeat gets no answer. */
+    void restoreRelayAge(FixRequest massCancel) {
+        sendRepeat(massCancel, computeAge(massCancel.relayMicros()));
+    }
+
     void repeatMassCancel(FixRequest massCancel) {
-        Duration age = Duration.of(Math.max(0, readClockMicros() - massCancel.acceptanceMicros()), ChronoUnit.MICROS);
+        Duration age = computeAge(massCancel.acceptanceMicros());
         if (age.compareTo(OrderStore.RETENTION) > 0) {
             orders.closeRequest(massCancel.id());
         } else {
             closeSuperseded(massCancel);
-            commit.deferOutput(
-                    () -> venue.repeatMassCancel(new MassCancel(massCancel.id(), massCancel.getScope()), age));
+            sendRepeat(massCancel, age);
         }
+    }
+
+    private void sendRepeat(FixRequest massCancel, Duration age) {
+        commit.deferOutput(() -> venue.repeatMassCancel(new MassCancel(massCancel.id(), massCancel.getScope()), age));
     }
 
     private void closeSuperseded(FixRequest massCancel) {
@@ -47,6 +73,10 @@ final class MassCancelRepeats {
             orders.closeRequest(Math.min(knownId, addedId));
             return Math.max(knownId, addedId);
         });
+    }
+
+    private static Duration computeAge(long timeMicros) {
+        return Duration.of(Math.max(0, readClockMicros() - timeMicros), ChronoUnit.MICROS);
     }
 
     private static long readClockMicros() {

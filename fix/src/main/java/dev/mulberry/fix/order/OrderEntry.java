@@ -1,6 +1,7 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.InstrumentDirectory;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
@@ -74,6 +75,10 @@ public final class OrderEntry {
                 }
             });
         });
+    }
+
+    PagedTask recordMassCancelRelay(MassCancel massCancel) {
+        return venue.recordMassCancelRelay(massCancel);
     }
 
     void abortReplacements() {

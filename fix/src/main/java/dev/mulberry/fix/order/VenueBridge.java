@@ -4,6 +4,7 @@ import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
@@ -147,6 +148,13 @@ public final class VenueBridge implements SessionListener {
             getOrders().recordAcknowledgement(request.requestId());
             return getReports().onMassCancelAccepted(request.requestId());
         }));
+    }
+
+    @Override
+    public void onCancelRelayed(Request cancel, int site) {
+        if (cancel instanceof MassCancel massCancel) {
+            steps.addTask(0, PagedTask.createLazily(() -> getOrders().recordMassCancelRelay(massCancel)));
+        }
     }
 
     @Override

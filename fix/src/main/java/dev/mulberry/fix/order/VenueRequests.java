@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
@@ -108,6 +109,10 @@ final class VenueRequests {
         massCancelRepeats.recordAcceptance(massCancel);
     }
 
+    PagedTask recordMassCancelRelay(MassCancel massCancel) {
+        return massCancelRepeats.recordRelay(massCancel);
+    }
+
     /** Remembers a message that the gateway itself has rejected. */
     void storeRefusal(String clOrdId, RequestRefusal refusal) {
         orders.saveRefusal(
@@ -169,12 +174,16 @@ final class VenueRequests {
                 massCancelRepeats.repeatMassCancel(request);
             } else if (stale && request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);
-            } else if (stale && request.createsOrder()) {
+            } else if ((stale || request.isCoveredByRelay()) && request.createsOrder()) {
+                // A mass cancel with an age would spare a resent order.
                 withdrawOrder(request);
                 orderIdsWithCancel.add(request.orderId());
             } else if (request.createsOrder() && request.id() != request.orderId()) {
                 unrepeatableHandler.accept(request);
             } else {
+                if (request.isCoveredByRelay()) {
+                    massCancelRepeats.restoreRelayAge(request);
+                }
                 resentRequestIds.add(request.id());
                 sendAfterCommit(request.toVenueRequest());
             }

@@ -1,0 +1,131 @@
+package dev.mulberry.fix.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.fix.loop.GroupCommit;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTasks;
+import dev.mulberry.fix.store.Store;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gateway restarts after another site has accepted a mass cancel, which the session's own site has yet to answer. */
+class RelayedMassCancelTest implements VenueSession {
+    private static final Instrument BOND = new Instrument(0, "BOND", 0);
+    private static final Instrument NOTE = new Instrument(1, "NOTE", 0);
+
+    private final List<Request> sentRequests = new ArrayList<>();
+    private final Map<Long, Duration> agesByRequestId = new HashMap<>();
+    private final Path directory;
+    private long lastRequestId;
+
+    RelayedMassCancelTest(@TempDir Path directory) {
+        this.directory = directory;
+    }
+
+    @Test
+    void onlyTheRelayedMassCancelAndThoseThatItSupersedesHaveAnAge() throws Exception {
+        runGateway(requests -> {
+            List.of("superseded", "relayed", "later").forEach(clOrdId -> requests.sendMassCancel(clOrdId, null, null));
+            PagedTasks.runAllPages(requests.recordMassCancelRelay(MassCancel.ofAllInstruments(2)));
+        });
+        Thread.sleep(20);
+
+        runGateway(RelayedMassCancelTest::resumeRequests);
+
+        assertThat(agesByRequestId).containsOnlyKeys(1L, 2L);
+        assertThat(agesByRequestId.values()).allMatch(age -> age.toMillis() >= 19);
+        assertThat(sentRequests).map(Request::requestId).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void unansweredPostingThatItCoversIsCancelledInsteadOfResent() throws IOException {
+        runGateway(requests -> {
+            sendPosting(requests, "covered", BOND);
+            sendPosting(requests, "other", NOTE);
+            requests.sendMassCancel("relayed", BOND, null);
+            sendPosting(requests, "later", BOND);
+            PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
+        });
+
+        runGateway(RelayedMassCancelTest::resumeRequests);
+
+        assertThat(sentRequests)
+                .filteredOn(Post.class::isInstance)
+                .map(Request::requestId)
+                .containsExactly(2L, 4L);
+        assertThat(sentRequests).anyMatch(request -> request instanceof Cancel cancel && cancel.targetRequestId() == 1);
+    }
+
+    @Override
+    public LogonDetails getLogon() {
+        return new LogonDetails(1, AccountRole.DEALER, 0, 3, 1);
+    }
+
+    @Override
+    public long nextRequestId() {
+        return ++lastRequestId;
+    }
+
+    @Override
+    public void send(Request request) {
+        sentRequests.add(request);
+    }
+
+    @Override
+    public void repeatMassCancel(MassCancel massCancel, Duration age) {
+        if (!sentRequests.contains(massCancel)) {
+            agesByRequestId.put(massCancel.requestId(), age);
+        }
+    }
+
+    @Override
+    public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+        return new CompletableFuture<>();
+    }
+
+    /** Opens the store, runs {@code step} until it has released its output, and closes the store. */
+    private void runGateway(Consumer<VenueRequests> step) throws IOException {
+        sentRequests.clear();
+        try (Store store = new Store(directory)) {
+            EmbeddedChannel channel = new EmbeddedChannel();
+            GroupCommit commit = new GroupCommit(store, channel.eventLoop());
+            MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> {});
+            CompletableFuture<Boolean> durable = new CompletableFuture<>();
+            commit.runStep(() -> {
+                step.accept(new VenueRequests(this, new OrderStore(store, "session"), commit, memory));
+                commit.deferOutput(() -> durable.complete(true));
+            });
+            channel.runPendingTasks();
+            CompletableFuture.anyOf(durable, commit.getTermination()).join();
+        }
+    }
+
+    private static void resumeRequests(VenueRequests requests) {
+        PagedTasks.runAllPages(requests.resumeOpenRequests(_ -> {}, _ -> {}));
+    }
+
+    private static void sendPosting(VenueRequests requests, String clOrdId, Instrument instrument) {
+        requests.sendNewOrder(clOrdId, new Terms(instrument, Side.BUY, 99, 100, 0, TimeInForce.DAY), null, 0);
+    }
+}
