@@ -13,7 +13,10 @@ so it covered what a accepted in the next second.
 **Fix.** A scope counts, by site, the merged mass cancels that the site may lack, and each imported copy lowers the count. At 0, the merged slots cover nothing of that site.
 Counting restarts after a pause of 1 s between mass cancels.
 
-**Still open.** If a series without such a pause includes a mass cancel that the posting's site has not itself logged, the count stays above 0. A lagging site then ends a posting that follows nine mass cancels within 1 s.
+That was not enough. Under load, a lagging site had accepted a mass cancel of its own just before a burst, so the count stayed above 0. A site now also logs at most two early copies per scope and second
+of acceptance. None is then merged while it matters, and the others take effect at their import.
+
+**Still open.** A client can repeat nine mass cancels within 1 s at a lagging site. A posting from the next second is then cancelled if it is at the third site, or if the series includes a mass cancel that its site has not logged.
 An exact answer needs a row per mass cancel, without a bound.
 
-**Test.** `EarlyMassCancelTest`. **Cost.** Four columns per scope.
+**Test.** `EarlyMassCancelTest`. **Cost.** Four columns per scope. An order from the middle of a burst waits for the backlog to be cancelled.

@@ -52,7 +52,22 @@ class EarlyMassCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("A merged slot has one limit for the mass cancels of both sites")
+    void postingThatFollowsABurstStaysLiveIfItsSessionRepeatsTheBurst() {
+        postAndRepeatAtSiteB(30);
+
+        assertPostingTradesEverywhereAfterTheHeal();
+    }
+
+    @Test
+    @ExpectedToFail("A merged slot has one limit for the repeats and for the site's own mass cancel")
+    void postingStaysLiveIfARepeatedBurstFollowsAnotherMassCancel() {
+        b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID - 1, ALL_INSTRUMENTS));
+        postAndRepeatAtSiteB(100);
+
+        assertPostingTradesEverywhereAfterTheHeal();
+    }
+
+    @Test
     void postingStaysLiveAfterAnUninterruptedSeriesThatAnotherSiteBegan() {
         b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID - 1, ALL_INSTRUMENTS));
         cancelAllAtSiteA(DEALER, 100);
@@ -103,6 +118,15 @@ class EarlyMassCancelTest extends ThreeSiteFixture {
             a.commit(a.commands.writeMassCancel(accountId, CANCEL_ID + index, ALL_INSTRUMENTS));
             venue.advance(20);
         }
+    }
+
+    private void postAndRepeatAtSiteB(int massCancelCount) {
+        for (int index = 0; index < massCancelCount; index++) {
+            a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID + index, ALL_INSTRUMENTS));
+            b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID + index, ALL_INSTRUMENTS));
+            venue.advance(20);
+        }
+        a.offer(LATER_POSTING_ID, 90);
     }
 
     /** Sends the last {@code copyCount} mass cancels of site a to site b. */

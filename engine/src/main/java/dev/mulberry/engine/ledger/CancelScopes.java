@@ -105,6 +105,19 @@ public final class CancelScopes extends RequestRows {
                 && table.get(scope, SLOT_LIMITS + slot) > timestamp + MAX_CLOCK_DIFFERENCE_NANOS;
     }
 
+    /** Counts the recent mass cancels that only this site has logged, and that were accepted within 1 s of {@code timestamp}. */
+    public int countLocalCopiesNear(int scope, long timestamp) {
+        int copyCount = 0;
+        for (int slot = 0; scope != NO_ROW && slot < RECENT_SLOT_COUNT; slot++) {
+            long acceptanceTimestamp = table.get(scope, SLOT_LIMITS + slot) - MAX_CLOCK_DIFFERENCE_NANOS;
+            if (getOrigins(scope, slot) == Sites.toSet(localSite)
+                    && Math.abs(acceptanceTimestamp - timestamp) <= MAX_CLOCK_DIFFERENCE_NANOS) {
+                copyCount++;
+            }
+        }
+        return copyCount;
+    }
+
     public void markEarlyCopy(int scope, long requestId) {
         table.set(scope, EARLY_COPY_ID, requestId);
     }
@@ -419,11 +432,16 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    private void mergeRecent(int scope, int oldest) {
+    private int getOrigins(int scope, int slot) {
         int origins = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            origins |= table.get(scope, getCopyColumns(site) + oldest) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
+            origins |= table.get(scope, getCopyColumns(site) + slot) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
         }
+        return origins;
+    }
+
+    private void mergeRecent(int scope, int oldest) {
+        int origins = getOrigins(scope, oldest);
         int slot = RECENT_SLOT_COUNT - 1 + origins;
         if (origins != Sites.EMPTY_SET && slot < SLOT_COUNT) {
             table.set(scope, SLOT_IDS + slot, table.get(scope, SLOT_IDS + oldest));

@@ -32,6 +32,9 @@ public final class MassCancels {
     /** Under earlier rules each copy of a mass cancel covers its site's log up to its own timestamp. */
     private static final int EARLIEST_COPY_RULES_VERSION = 5;
 
+    /** Per scope. More could be merged before their originals are imported, and would then cover the postings that follow those. */
+    private static final int MAX_EARLY_COPIES_PER_SECOND = 2;
+
     private final ShardState state;
     private final Withdrawals withdrawals;
     private final CancelScopes scopes;
@@ -109,6 +112,11 @@ public final class MassCancels {
 
     /** Likewise for a {@code request} that has its age. */
     void logEarlyCopy(Request request) {
+        long acceptanceTimestamp = readHybridTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis);
+        if (scopes.countLocalCopiesNear(scopes.findScope(request.accountId, request.instrumentId), acceptanceTimestamp)
+                >= MAX_EARLY_COPIES_PER_SECOND) {
+            return;
+        }
         logRequest(request, /* afterReconnection= */ false);
         scopes.markEarlyCopy(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
     }
