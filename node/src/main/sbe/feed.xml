@@ -99,6 +99,12 @@
     </group>
   </sbe:message>
 
+  <!-- FeedBatch item: precedes a live ReplayPage, for each of its accounts of which the shard has logged a request. -->
+  <sbe:message name="HighestRequestId" id="23" sinceVersion="3">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- FeedBatch item: the command changed nothing and left no event. -->
   <sbe:message name="CommandRefused" id="13">
     <field name="commandNumber" id="1" type="int64"/>

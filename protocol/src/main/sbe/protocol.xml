@@ -39,6 +39,11 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
+    <enum name="EarlierCopy" encodingType="uint8">
+      <validValue name="NOT_CHECKED" description="RequestIdQuery tells whether the shard has logged the id">0</validValue>
+      <validValue name="NONE" description="The id exceeds all ids of the account in the shard's events">1</validValue>
+      <validValue name="UNKNOWN" description="The gateway lacks the shard's recent events, and a query would wait too">2</validValue>
+    </enum>
     <enum name="AccountRole" encodingType="uint8">
       <validValue name="TRADER" description="Places orders">0</validValue>
       <validValue name="DEALER" description="Posts inventory">1</validValue>
@@ -347,6 +352,7 @@
   <sbe:message name="RequestRejected" id="22">
     <field name="requestId" id="1" type="int64"/>
     <field name="reason" id="2" type="Reason"/>
+    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED"/>
     <data name="detail" id="3" type="varText"/>
   </sbe:message>
 

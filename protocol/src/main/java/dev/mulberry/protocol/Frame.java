@@ -75,6 +75,10 @@ public final class Frame {
                 && header.version() < RequestStatusDecoder.archivedThroughTimestampSinceVersion()) {
             return RequestStatusDecoder.archivedThroughTimestampEncodingOffset();
         }
+        if (decoder instanceof RequestRejectedDecoder
+                && header.version() < RequestRejectedDecoder.earlierCopySinceVersion()) {
+            return RequestRejectedDecoder.earlierCopyEncodingOffset();
+        }
         return decoder.sbeBlockLength();
     }
 }

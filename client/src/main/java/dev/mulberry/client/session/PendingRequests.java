@@ -7,6 +7,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Instrument;
@@ -62,6 +63,9 @@ final class PendingRequests {
 
         /** This process generated the id, and no earlier entry has sent a copy that can run. */
         boolean hasNewId;
+
+        /** What the refusal that ends this entry says of an earlier copy. */
+        EarlierCopy earlierCopy = EarlierCopy.NOT_CHECKED;
 
         /** The node has sent {@code RequestStarted}, or will send none for the copy in flight. */
         boolean started;
@@ -158,7 +162,9 @@ final class PendingRequests {
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         resendDetector = new ResendDetector(options);
         verifier = new RefusalVerifier(
-                querySender, /* canPauseReports= */ options.getReportWindowBytes() != ReportWindow.UNLIMITED);
+                querySender,
+                nanoClock,
+                /* canPauseReports= */ options.getReportWindowBytes() != ReportWindow.UNLIMITED);
         refusals = new RefusalReporter(resendDetector, verifier, listener);
         this.cursors = cursors;
         this.encoder = encoder;
@@ -278,7 +284,13 @@ final class PendingRequests {
 
     /** Reports that a copy of {@code request} did not run, or {@code OUTCOME_UNKNOWN} if the application may have sent one before. */
     void rejectCopy(Request request, long submissionNanos, Reason reason, String detail) {
-        refusals.rejectCopy(request, unsentIds.containsId(request.requestId()), submissionNanos, reason, detail);
+        refusals.rejectCopy(
+                request,
+                unsentIds.containsId(request.requestId()),
+                EarlierCopy.NOT_CHECKED,
+                submissionNanos,
+                reason,
+                detail);
     }
 
     /** Returns whether the node has yet to start the request, so that a report with its id answers another process. */
@@ -370,7 +382,7 @@ final class PendingRequests {
         }
     }
 
-    void onRejected(long requestId, Reason reason, String detail, long nowNanos) {
+    void onRejected(long requestId, Reason reason, EarlierCopy earlierCopy, String detail, long nowNanos) {
         answered = true;
         Entry entry = entriesById.get(requestId);
         if (entry == null) {
@@ -391,6 +403,7 @@ final class PendingRequests {
         } else if (reason == Reason.REQUEST_ID_REUSED && entry.isRepeatOfAcceptedCancel()) {
             removeEntry(requestId);
         } else {
+            entry.earlierCopy = earlierCopy;
             abandonEntry(entry, reason, detail);
         }
     }
@@ -498,7 +511,8 @@ final class PendingRequests {
                         "no answer within " + options.getRequestTimeout().toMillis() + " ms");
             }
         }
-        return entriesById.isEmpty() ? Long.MAX_VALUE : Math.min(nextScanNanos, nextRetryNanos);
+        long deadlineNanos = verifier.poll(nowNanos);
+        return entriesById.isEmpty() ? deadlineNanos : Math.min(deadlineNanos, Math.min(nextScanNanos, nextRetryNanos));
     }
 
     private @Nullable Entry findAnsweredEntry(
@@ -708,13 +722,15 @@ final class PendingRequests {
         if (entry.inFlight) {
             uncertainRequests.addRequest(entry.request);
         }
-        if (entry.uncertain || entry.inFlight) {
+        boolean sentByOtherSession = entry.hasNewId && unsentIds.isResent(entry.request.requestId());
+        if (entry.uncertain || entry.inFlight || (sentByOtherSession && !RefusalReporter.isDefinite(reason))) {
             refusals.reportUnknownOutcome(entry.request, reason, detail);
         } else {
-            if (entry.hasNewId) {
+            if (entry.hasNewId && !sentByOtherSession) {
                 unsentIds.addId(entry.request.requestId());
             }
-            rejectCopy(entry.request, getSubmissionNanos(entry), reason, detail);
+            refusals.rejectCopy(
+                    entry.request, entry.hasNewId, entry.earlierCopy, getSubmissionNanos(entry), reason, detail);
         }
     }
 

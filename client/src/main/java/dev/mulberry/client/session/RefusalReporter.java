@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.Reason;
 
 /** Reports a request that ended without a report: as rejected if none of its copies can have run, and otherwise as unknown. */
@@ -23,9 +24,18 @@ final class RefusalReporter {
         verifier.onConnected();
     }
 
-    /** @param hasNewId whether this process generated the id, and has sent no other copy that can run */
-    void rejectCopy(Request request, boolean hasNewId, long submissionNanos, Reason reason, String detail) {
-        if (hasNewId || reason == Reason.REQUEST_ID_REUSED || appliesToEveryCopy(reason)) {
+    /**
+     * @param hasNewId whether this process generated the id, and has sent no other copy that can run
+     * @param earlierCopy what the node knows of an earlier copy. Its {@code UNKNOWN} is final, because a query would deepen an overload
+     */
+    void rejectCopy(
+            Request request,
+            boolean hasNewId,
+            EarlierCopy earlierCopy,
+            long submissionNanos,
+            Reason reason,
+            String detail) {
+        if (hasNewId || isDefinite(reason)) {
             listener.onRejected(request, reason, detail);
             return;
         }
@@ -36,9 +46,10 @@ final class RefusalReporter {
                 listener.onRejected(request, reason, detail);
             }
         };
-        boolean isResend = resendDetector.mayHaveRun(request.requestId(), submissionNanos);
-        if (isResend || !canVerify) {
-            callback.onVerified(isResend);
+        boolean mayBeResend =
+                earlierCopy == EarlierCopy.UNKNOWN || resendDetector.mayHaveRun(request.requestId(), submissionNanos);
+        if (mayBeResend || earlierCopy == EarlierCopy.NONE || !canVerify) {
+            callback.onVerified(mayBeResend);
         } else {
             verifier.verifyRefusal(request, reason, callback);
         }
@@ -52,6 +63,11 @@ final class RefusalReporter {
                 reason == Reason.OUTCOME_UNKNOWN
                         ? detail
                         : "the request may have been executed (" + reason + ": " + detail + ")");
+    }
+
+    /** Returns whether {@code reason} is reported as it is, even if the application has sent the id before. */
+    static boolean isDefinite(Reason reason) {
+        return reason == Reason.REQUEST_ID_REUSED || appliesToEveryCopy(reason);
     }
 
     /**

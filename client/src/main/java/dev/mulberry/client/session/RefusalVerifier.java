@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class RefusalVerifier {
     private static final int MAX_REFUSAL_COUNT = 65_536;
 
+    /** The longest time for which a refusal is held. It equals a gateway's wait for a leader. */
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** Receives the result for one refusal. */
     @FunctionalInterface
     interface Callback {
         void onVerified(boolean mayHaveRun);
     }
 
-    private record Refusal(Request request, int instrumentId, Callback callback) {}
+    private record Refusal(Request request, int instrumentId, Callback callback, long expiryNanos) {}
 
     private static final class ShardRefusals {
         final ArrayDeque<Refusal> queue = new ArrayDeque<>();
@@ -49,6 +54,7 @@ final class RefusalVerifier {
     private final Int2ObjectHashMap<ShardRefusals> refusalsByShard = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<Request> requestsById = new Long2ObjectHashMap<>();
     private final Consumer<Query<?>> querySender;
+    private final LongSupplier nanoClock;
     private final boolean canPauseReports;
 
     /** The shards that have refusals. {@link #runningQuery} concerns the first refusal of the head. */
@@ -56,8 +62,10 @@ final class RefusalVerifier {
 
     private @Nullable RequestIdQuery runningQuery;
     private boolean connected;
+    private long nextScanNanos = Long.MAX_VALUE;
 
-    RefusalVerifier(Consumer<Query<?>> querySender, boolean canPauseReports) {
+    RefusalVerifier(Consumer<Query<?>> querySender, LongSupplier nanoClock, boolean canPauseReports) {
+        this.nanoClock = nanoClock;
         this.canPauseReports = canPauseReports;
         this.querySender = querySender;
     }
@@ -79,8 +87,10 @@ final class RefusalVerifier {
                 || requestsById.containsKey(request.requestId())) {
             callback.onVerified(/* mayHaveRun= */ true);
         } else {
+            long expiryNanos = nanoClock.getAsLong() + TIMEOUT_NANOS;
+            nextScanNanos = Math.min(nextScanNanos, expiryNanos);
             requestsById.put(request.requestId(), request);
-            shard.queue.add(new Refusal(request, instrument.id(), callback));
+            shard.queue.add(new Refusal(request, instrument.id(), callback, expiryNanos));
             if (shard.queue.size() == 1) {
                 waitingShards.add(shard);
             }
@@ -112,6 +122,24 @@ final class RefusalVerifier {
         failRefusals();
     }
 
+    /** Ends all waiting refusals if the oldest has timed out, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (nowNanos >= nextScanNanos) {
+            if (findEarliestExpiryNanos() <= nowNanos) {
+                failRefusals();
+            }
+            nextScanNanos = findEarliestExpiryNanos();
+        }
+        return nextScanNanos;
+    }
+
+    private long findEarliestExpiryNanos() {
+        return waitingShards.stream()
+                .mapToLong(shard -> shard.queue.element().expiryNanos())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     private void sendNextQuery() {
         ShardRefusals shard = waitingShards.peek();
         if (runningQuery != null || shard == null) {
@@ -132,8 +160,9 @@ final class RefusalVerifier {
                 shard.highestId = Math.max(shard.highestId, status.highestRequestId());
                 completeHead(status.mayHaveRun(), coveredCount);
             } else if (failure instanceof MulberryException rejection
-                    && (rejection.getReason() == Reason.UNKNOWN_INSTRUMENT
-                            || rejection.getReason() == Reason.NOT_PERMITTED)) {
+                    && rejection.getReason() == Reason.NOT_PERMITTED) {
+                // An operator has no requests. UNKNOWN_INSTRUMENT proves nothing, because another node may know the
+                // instrument.
                 completeHead(/* mayHaveRun= */ false, /* coveredCount= */ 1);
             } else {
                 // The other shards must not each wait for a timeout of their own.

@@ -391,6 +391,7 @@ public final class SessionCore {
                     requests.onRejected(
                             requestRejected.requestId(),
                             requestRejected.reason(),
+                            requestRejected.earlierCopy(),
                             requestRejected.detail(),
                             nanoClock.getAsLong());
                 }

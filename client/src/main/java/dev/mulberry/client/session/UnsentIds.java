@@ -4,26 +4,59 @@ import org.agrona.collections.LongHashSet;
 
 /** The request ids that this process has generated, and of which it has sent no copy that can run. Thread-safe. */
 public final class UnsentIds {
-    /** An application need not send an id, so older ones are dropped, a generation at a time. */
-    private static final int GENERATION_SIZE = 65_536;
+    /** An id may never be removed, so older ones are dropped, a generation at a time. */
+    private static final class RecentIdSet {
+        private static final int GENERATION_SIZE = 65_536;
 
-    private LongHashSet newerIds = new LongHashSet();
-    private LongHashSet olderIds = new LongHashSet();
+        private LongHashSet newerIds = new LongHashSet();
+        private LongHashSet olderIds = new LongHashSet();
+
+        void addId(long requestId) {
+            if (newerIds.size() == GENERATION_SIZE) {
+                olderIds = newerIds;
+                newerIds = new LongHashSet();
+            }
+            newerIds.add(requestId);
+        }
+
+        boolean containsId(long requestId) {
+            return newerIds.contains(requestId) || olderIds.contains(requestId);
+        }
+
+        boolean removeId(long requestId) {
+            return newerIds.remove(requestId) || olderIds.remove(requestId);
+        }
+    }
+
+    private final RecentIdSet unsentIds = new RecentIdSet();
+    private final RecentIdSet resentIds = new RecentIdSet();
+
+    /** The range of the generated ids, which keeps an application's own counter out of {@link #resentIds}. */
+    private long lowestId = Long.MAX_VALUE;
+
+    private long highestId;
 
     public synchronized void addId(long requestId) {
-        if (newerIds.size() == GENERATION_SIZE) {
-            olderIds = newerIds;
-            newerIds = new LongHashSet();
-        }
-        newerIds.add(requestId);
+        lowestId = Math.min(lowestId, requestId);
+        highestId = Math.max(highestId, requestId);
+        unsentIds.addId(requestId);
     }
 
     synchronized boolean containsId(long requestId) {
-        return newerIds.contains(requestId) || olderIds.contains(requestId);
+        return unsentIds.containsId(requestId);
     }
 
-    /** Returns whether {@code requestId} was present. */
+    /** Records that a session sends {@code requestId}, and returns whether it was unsent. */
     synchronized boolean removeId(long requestId) {
-        return newerIds.remove(requestId) || olderIds.remove(requestId);
+        boolean wasUnsent = unsentIds.removeId(requestId);
+        if (!wasUnsent && requestId >= lowestId && requestId <= highestId) {
+            resentIds.addId(requestId);
+        }
+        return wasUnsent;
+    }
+
+    /** Returns whether a session of this process has sent a second copy of the generated {@code requestId}. */
+    synchronized boolean isResent(long requestId) {
+        return resentIds.containsId(requestId);
     }
 }

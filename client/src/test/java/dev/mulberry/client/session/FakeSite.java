@@ -8,6 +8,7 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.CancelDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -74,6 +76,9 @@ final class FakeSite implements Connector {
 
     /** The requests that {@code RequestIdQuery} finds. */
     final Set<Long> loggedIds = new HashSet<>();
+
+    /** If set, receives the id of each {@code RequestIdQuery}, which then gets no other answer. */
+    LongConsumer requestIdQueryHandler;
 
     FakeSite(int site) {
         this.site = site;
@@ -181,9 +186,16 @@ final class FakeSite implements Connector {
         }
 
         void sendRejection(long requestId, Reason reason) {
+            sendRejection(requestId, reason, EarlierCopy.NOT_CHECKED);
+        }
+
+        void sendRejection(long requestId, Reason reason, EarlierCopy earlierCopy) {
             sendMessage(
                     new RequestRejectedEncoder(),
-                    rejected -> rejected.requestId(requestId).reason(reason).detail(""));
+                    rejected -> rejected.requestId(requestId)
+                            .reason(reason)
+                            .earlierCopy(earlierCopy)
+                            .detail(""));
         }
 
         void sendStreamPosition(long position) {
@@ -277,6 +289,10 @@ final class FakeSite implements Connector {
                 }
                 case RequestIdQueryDecoder.TEMPLATE_ID -> {
                     RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
+                    if (requestIdQueryHandler != null) {
+                        requestIdQueryHandler.accept(query.queryId());
+                        return;
+                    }
                     sendMessage(
                             new RequestIdStatusEncoder(),
                             status -> status.queryId(query.queryId())

@@ -9,6 +9,7 @@ import dev.mulberry.protocol.MessageHeaderDecoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
+import dev.mulberry.protocol.RequestRejectedDecoder;
 import dev.mulberry.protocol.RequestStatusDecoder;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +22,13 @@ final class SchemaVersion3 {
     static final Set<Integer> UNKNOWN_TEMPLATE_IDS =
             Set.of(NewRequestIdDecoder.TEMPLATE_ID, RequestIdQueryDecoder.TEMPLATE_ID);
 
-    private static final Map<Integer, Integer> BLOCK_LENGTHS_BY_TEMPLATE_ID =
-            Map.of(LogonAcceptedDecoder.TEMPLATE_ID, 11, RequestStatusDecoder.TEMPLATE_ID, 33);
+    private static final Map<Integer, Integer> BLOCK_LENGTHS_BY_TEMPLATE_ID = Map.of(
+            LogonAcceptedDecoder.TEMPLATE_ID,
+            11,
+            RequestStatusDecoder.TEMPLATE_ID,
+            33,
+            RequestRejectedDecoder.TEMPLATE_ID,
+            9);
 
     private static final int BLOCK_OFFSET = LENGTH_PREFIX_BYTES + MessageHeaderDecoder.ENCODED_LENGTH;
 

@@ -5,6 +5,7 @@ import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 
 /** A set of account ids, which may include {@link ReportWriter#ALL_ACCOUNTS}. */
 final class AccountFilter {
@@ -30,6 +31,11 @@ final class AccountFilter {
                 && (matchesAll
                         || accountIds.get(firstAccountId)
                         || (secondAccountId >= 0 && accountIds.get(secondAccountId)));
+    }
+
+    /** Visits each member except {@link ReportWriter#ALL_ACCOUNTS}. */
+    void forEachAccountId(IntConsumer consumer) {
+        accountIds.stream().forEach(consumer);
     }
 
     HistoryQuery narrowQuery(HistoryQuery query) {

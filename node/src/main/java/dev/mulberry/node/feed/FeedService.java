@@ -319,6 +319,7 @@ public final class FeedService implements ShardService {
         MergedPage lastPage = pageReader.extendToEnd(page, accounts);
         if (lastPage != null) {
             subscription.getFilter().addAll(accounts);
+            accounts.forEachAccountId(subscription::addHighestRequestId);
             subscription.addReplayPage(replayId, lastPage, true);
         }
         return lastPage != null;

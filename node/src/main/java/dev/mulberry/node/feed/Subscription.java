@@ -9,6 +9,7 @@ import dev.mulberry.node.feed.codec.CommandDuplicateEncoder;
 import dev.mulberry.node.feed.codec.CommandRefusedEncoder;
 import dev.mulberry.node.feed.codec.CommandStartedEncoder;
 import dev.mulberry.node.feed.codec.FeedBatchEncoder;
+import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
 import dev.mulberry.node.feed.codec.LiveEventEncoder;
 import dev.mulberry.node.feed.codec.ReplayPageEncoder;
 import dev.mulberry.node.shard.Shard;
@@ -29,6 +30,7 @@ final class Subscription {
     private final LiveEventEncoder eventEncoder = new LiveEventEncoder();
     private final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
     private final CommandStartedEncoder startedEncoder = new CommandStartedEncoder();
+    private final HighestRequestIdEncoder highestIdEncoder = new HighestRequestIdEncoder();
     /** The oldest incarnation of each origin that has not been reported as closed. */
     private final int[] openIncarnations;
 
@@ -138,6 +140,13 @@ final class Subscription {
                     .putEvent(event.bytes(), 0, event.bytes().capacity());
         }
         endItem(encoder);
+    }
+
+    void addHighestRequestId(int accountId) {
+        long requestId = shard.getEngine().getHighestRequestId(accountId);
+        if (requestId > 0) {
+            endItem(batch.beginMessage(highestIdEncoder).accountId(accountId).requestId(requestId));
+        }
     }
 
     void addRefusal(long commandNumber, Reason reason) {

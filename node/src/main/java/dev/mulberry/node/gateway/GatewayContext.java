@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Pacer;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriterPool;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -179,6 +180,10 @@ final class GatewayContext {
     }
 
     void rejectRequest(Session session, long requestId, Rejection rejection) {
+        rejectRequest(session, requestId, rejection, EarlierCopy.NOT_CHECKED);
+    }
+
+    void rejectRequest(Session session, long requestId, Rejection rejection, EarlierCopy earlierCopy) {
         LongAdder counter = rejectionCounters.get(rejection.getReason());
         if (counter == null) {
             counter = getCounter(
@@ -186,11 +191,15 @@ final class GatewayContext {
             rejectionCounters.put(rejection.getReason(), counter);
         }
         counter.increment();
-        rejection.writeRequestRejected(session.getOutput(), rejectedEncoder, requestId);
+        rejection.writeRequestRejected(session.getOutput(), rejectedEncoder, requestId, earlierCopy);
     }
 
     /** Answers and releases a command. A mass cancel is refused once, however many of its shards refuse it. */
     void rejectCommand(PendingCommand command, Rejection rejection) {
+        rejectCommand(command, rejection, EarlierCopy.NOT_CHECKED);
+    }
+
+    void rejectCommand(PendingCommand command, Rejection rejection, EarlierCopy earlierCopy) {
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
         if (massCancel == null || !massCancel.refused) {
             boolean mayRunInOtherShards = massCancel != null
@@ -204,7 +213,8 @@ final class GatewayContext {
                                     Reason.OUTCOME_UNKNOWN,
                                     "one shard refused the mass cancel as " + rejection.getReason()
                                             + ", and the others may have run it")
-                            : rejection);
+                            : rejection,
+                    earlierCopy);
         }
         if (massCancel != null) {
             massCancel.refused = true;

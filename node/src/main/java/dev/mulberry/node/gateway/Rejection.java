@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QueryRejectedEncoder;
@@ -44,9 +45,13 @@ final class Rejection {
         return reason;
     }
 
-    void writeRequestRejected(FrameWriter output, RequestRejectedEncoder encoder, long requestId) {
-        output.endFrame(
-                output.beginFrame(encoder).requestId(requestId).reason(reason).putDetail(detail, 0, detail.length));
+    void writeRequestRejected(
+            FrameWriter output, RequestRejectedEncoder encoder, long requestId, EarlierCopy earlierCopy) {
+        output.endFrame(output.beginFrame(encoder)
+                .requestId(requestId)
+                .reason(reason)
+                .earlierCopy(reason == Reason.OVERLOADED ? earlierCopy : EarlierCopy.NOT_CHECKED)
+                .putDetail(detail, 0, detail.length));
     }
 
     void writeQueryRejected(FrameWriter output, long queryId) {

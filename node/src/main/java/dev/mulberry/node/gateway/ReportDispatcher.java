@@ -3,6 +3,7 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
@@ -129,6 +130,14 @@ final class ReportDispatcher {
         }
     }
 
+    void recordRequestId(int accountId, long requestId) {
+        MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID);
+        for (Session session : subscribers.getSessions(accountId)) {
+            ReportStream stream = session.getStream(shardId);
+            stream.highestRequestId = Math.max(stream.highestRequestId, requestId);
+        }
+    }
+
     void onLogClosed(ReportStream stream, int origin, long lastPosition) {
         long position = stream.delivered.get(origin);
         stream.delivered.set(origin, progress.clampToCutoff(origin, position));
@@ -144,6 +153,7 @@ final class ReportDispatcher {
         }
         if (live) {
             stream.state = ReportStream.State.LIVE;
+            stream.hasHighestRequestId = true;
             stream.replayDeadlineNanos = Loop.NO_DEADLINE;
         } else {
             stream.replayDeadlineNanos =
@@ -164,6 +174,7 @@ final class ReportDispatcher {
         if (event.getAccountId() == Event.NO_ID) {
             return;
         }
+        recordRequestId(event.getAccountId(), event.getRequestId());
         dispatchToAccount(event.getAccountId(), origin, position, replayGroup);
         if (event.getPostingAccountId() != Event.NO_ID) {
             dispatchToAccount(event.getPostingAccountId(), origin, position, replayGroup);

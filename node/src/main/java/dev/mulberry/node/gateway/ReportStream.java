@@ -24,6 +24,12 @@ final class ReportStream {
     /** {@link Cursor#countEvents} of the last cursor that the session was sent. */
     long announcedEventCount;
 
+    /** The account's highest request id in the shard. */
+    long highestRequestId;
+
+    /** Whether the current subscription keeps {@link #highestRequestId} up to date. It does so during a pause too. */
+    boolean hasHighestRequestId;
+
     /** From this time the session's orders are refused, so that a replay that they outrun can finish. */
     long replayDeadlineNanos = Loop.NO_DEADLINE;
 

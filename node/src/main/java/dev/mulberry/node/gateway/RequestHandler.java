@@ -245,7 +245,11 @@ final class RequestHandler {
             return false;
         }
         requestCounter.increment();
-        context.rejectRequest(session, requestId, backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED);
+        context.rejectRequest(
+                session,
+                requestId,
+                backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED,
+                channels.get(shardId).checkEarlierCopy(session, requestId));
         return true;
     }
 
@@ -293,7 +297,10 @@ final class RequestHandler {
         if (rejection == null) {
             channels.get(shardId).submitCommand(command);
         } else {
-            context.rejectCommand(command, rejection);
+            context.rejectCommand(
+                    command,
+                    rejection,
+                    channels.get(shardId).checkEarlierCopy(command.getSession(), command.requestId));
         }
     }
 

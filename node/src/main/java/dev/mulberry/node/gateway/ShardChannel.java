@@ -10,6 +10,7 @@ import dev.mulberry.node.feed.codec.CommandDuplicateDecoder;
 import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
 import dev.mulberry.node.feed.codec.CommandStartedDecoder;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
+import dev.mulberry.node.feed.codec.HighestRequestIdDecoder;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
 import dev.mulberry.node.feed.codec.PresenceEncoder;
 import dev.mulberry.node.feed.codec.RemoveAccountEncoder;
@@ -18,6 +19,7 @@ import dev.mulberry.node.feed.codec.RequestBatchEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
@@ -39,11 +41,15 @@ final class ShardChannel {
     /** After this long without an answer, new orders wait at the gateway, where they can still be refused. */
     private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A leader that has been silent for longer may have a successor, which has logged more. */
+    private static final long MAX_FEED_AGE_NANOS = 2 * FeedService.KEEPALIVE_INTERVAL_NANOS;
+
     private final BatchWriter batch = new BatchWriter();
     private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
     private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
     private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
     private final CommandStartedDecoder startedDecoder = new CommandStartedDecoder();
+    private final HighestRequestIdDecoder highestIdDecoder = new HighestRequestIdDecoder();
     private final ShardProgress progress;
     private final GatewayContext context;
     private final int shardId;
@@ -57,6 +63,7 @@ final class ShardChannel {
     private long receivedSequence;
     private boolean probeRequested;
     private long lastSendNanos;
+    private long lastReceiveNanos;
     private long answerDeadlineNanos = Loop.NO_DEADLINE;
 
     ShardChannel(GatewayContext context, int shardId, CommandQueue.DuplicateListener duplicateListener) {
@@ -97,6 +104,16 @@ final class ShardChannel {
 
     boolean admitsRequest(AccountUsage account, boolean isPost) {
         return commands.admitsRequest(account, isPost);
+    }
+
+    /** Returns what the feed shows of an earlier copy of the session's request {@code requestId}. */
+    EarlierCopy checkEarlierCopy(Session session, long requestId) {
+        if (!session.isSubscribed()
+                || !session.getStream(shardId).hasHighestRequestId
+                || session.getLastReceiveNanos() - lastReceiveNanos > MAX_FEED_AGE_NANOS) {
+            return EarlierCopy.UNKNOWN;
+        }
+        return requestId > session.getStream(shardId).highestRequestId ? EarlierCopy.NONE : EarlierCopy.NOT_CHECKED;
     }
 
     void submitCommand(PendingCommand command) {
@@ -176,6 +193,7 @@ final class ShardChannel {
         }
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
         long nowNanos = context.getNowNanos();
+        lastReceiveNanos = nowNanos;
         reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);
         context.getRouter().recordAnswer(shardId, nowNanos);
         commands.onBatchEnd(header.appliedCommandNumber(), nowNanos);
@@ -221,7 +239,10 @@ final class ShardChannel {
 
             commands.requeueInFlight();
             reports.getReplays().clear();
-            context.getSubscribedSessions().forEach(session -> reports.pauseStream(session.getStream(shardId)));
+            context.getSubscribedSessions().forEach(session -> {
+                session.getStream(shardId).hasHighestRequestId = false;
+                reports.pauseStream(session.getStream(shardId));
+            });
             lastSendNanos = Long.MIN_VALUE;
         }
         subscriptionId++;
@@ -254,6 +275,8 @@ final class ShardChannel {
                 CancelDeferredDecoder deferred = reader.decode(new CancelDeferredDecoder());
                 commands.onCancelDeferred(deferred.commandNumber(), deferred.targetRequestId());
             }
+            case HighestRequestIdDecoder.TEMPLATE_ID ->
+                reports.recordRequestId(reader.decode(highestIdDecoder).accountId(), highestIdDecoder.requestId());
             case ClosedLogDecoder.TEMPLATE_ID -> onLogClosed(reader.decode(new ClosedLogDecoder()));
             default -> throw new MalformedFrameException("unknown feed item " + reader.getTemplateId());
         }
