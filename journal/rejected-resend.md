@@ -57,3 +57,24 @@ A session now has one query in flight, and its shards take turns. If one fails, 
 
 **Cost.** A session's first refusal in each shard waits for the others. In that run, with nodes and generator on four CPUs, the p99 of the first response was 26 s, against 4 s without queries.
 Ids from `nextRequestId()` need no query.
+
+## Fifth fix: no query for a refusal under overload
+
+The delay of the fourth fix was itself the bug. A leader now sends an account's highest id with the last replay page, and the gateway raises it with each event.
+An `OVERLOADED` refusal carries the result as `earlierCopy`: `NONE`, `UNKNOWN` if the feed is over 1 s old or has yet to catch up, or `NOT_CHECKED` for a lower id.
+Only the last needs a query, and any query holds a refusal for at most 2 s.
+
+The same run then had a p99 of 5.6 s and 2,310 unknown outcomes, against 5.1 s and 2,756 before there were queries (one run each, on CPUs that other work shared).
+
+**Failed attempt.** With a limit of 500 ms, and a query whenever the feed was behind, two runs had 343,000 and 659,000 unknown outcomes, and a p99 of 10 and 14 s.
+
+**Two wrong answers, found by review.** A generated id was reported as rejected although another session of the process had sent it too; `UnsentIds` now records that.
+`UNKNOWN_INSTRUMENT` as the answer to the query counted as "never ran", although the node may only lag. Both are now unknown.
+
+**Test.** `OverloadRefusalTest` and `RefusalVerificationTest`.
+
+**Cost.** A field in `RequestRejected`, a feed item per account and replay, and a lookup per event. A gateway that stalls for seconds turns the refusals of an application's own ids
+into unknown outcomes. So does an instrument that does not exist.
+
+**Open.** `NONE` misses a first copy whose event has yet to reach the gateway. This is the third fix's open case, which now includes a session's first `OVERLOADED` in a shard,
+and sessions with a report window.
