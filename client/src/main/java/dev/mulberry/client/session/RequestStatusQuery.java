@@ -15,6 +15,7 @@ import dev.mulberry.protocol.RequestStatusDecoder;
 import dev.mulberry.protocol.RequestStatusQueryEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -22,6 +23,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Reads a request's reports from {@code minTimestamp} on. Fails with {@code HISTORY_EXPIRED} if retention may hide its outcome. */
 final class RequestStatusQuery extends ShardQuery<List<Report>> {
+    /** Another site's final report of a cancel can be stamped this long before the cancel's acceptance. */
+    private static final long MAX_CLOCK_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final List<Report> reports = new ArrayList<>();
     private final Instrument instrument;
     private final long requestId;
@@ -84,6 +88,7 @@ final class RequestStatusQuery extends ShardQuery<List<Report>> {
                         ? report.type() == ReportType.CANCELLED && report.filledQuantity() >= 0
                         : switch (report.type()) {
                             case POSTED -> report.timestamp() > archivedTimestamp;
+                            case CANCEL_PENDING -> report.timestamp() - MAX_CLOCK_DIFFERENCE_NANOS > archivedTimestamp;
                             case SUSPENDED, RESUMED, IN_DOUBT -> false;
                             default -> !report.maker();
                         });

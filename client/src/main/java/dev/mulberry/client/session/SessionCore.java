@@ -10,6 +10,7 @@ import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.CancelEndedDecoder;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.DigestDecoder;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
@@ -288,6 +289,14 @@ public final class SessionCore {
         var unused = query.getResult().whenComplete((statusReports, failure) -> {
             if (failure != null && !closed) {
                 requests.retryAcceptedCancel(cancel);
+                if (failure instanceof MulberryException refusal && refusal.getReason() == Reason.HISTORY_EXPIRED) {
+                    requests.onRejected(
+                            cancel.requestId(),
+                            Reason.HISTORY_EXPIRED,
+                            EarlierCopy.NOT_CHECKED,
+                            "its final report is archived",
+                            nanoClock.getAsLong());
+                }
             }
         });
         sendQuery(query);

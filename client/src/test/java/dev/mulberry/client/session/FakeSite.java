@@ -31,6 +31,7 @@ import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.protocol.RequestStartedEncoder;
+import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
@@ -301,6 +302,8 @@ final class FakeSite implements Connector {
                 }
                 case BookQueryDecoder.TEMPLATE_ID ->
                     lastQueryId = frame.decode(new BookQueryDecoder()).queryId();
+                case RequestStatusQueryDecoder.TEMPLATE_ID ->
+                    lastQueryId = frame.decode(new RequestStatusQueryDecoder()).queryId();
                 case HistoryQueryDecoder.TEMPLATE_ID ->
                     lastQueryId = frame.decode(new HistoryQueryDecoder()).queryId();
                 case DigestQueryDecoder.TEMPLATE_ID -> {

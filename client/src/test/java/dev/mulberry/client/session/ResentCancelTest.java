@@ -3,8 +3,12 @@ package dev.mulberry.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelEndedEncoder;
+import dev.mulberry.protocol.ExecutionReportEncoder;
+import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,26 @@ class ResentCancelTest extends SessionFixture {
                                 .duplicate(true));
 
         assertEvents("repeated 2", "repeated 2");
+    }
+
+    @Test
+    void outcomeIsUnknownIfOnlyTheFinalReportIsArchived() {
+        repeatAcceptance();
+        assertCancelEndedStartsStatusQuery();
+        FrameWriter reports = new FrameWriter();
+        reports.endFrame(reports.beginFrame(new ExecutionReportEncoder())
+                .requestId(2)
+                .timestamp(10)
+                .reportType(ReportType.CANCEL_PENDING));
+        site.getActive()
+                .sendMessage(
+                        new RequestStatusEncoder(),
+                        status -> status.queryId(site.getActive().lastQueryId)
+                                .archivedThroughTimestamp(11)
+                                .last(BooleanType.TRUE)
+                                .putReports(reports.getBuffer(), 0, reports.getLength()));
+
+        assertEvents("OUTCOME_UNKNOWN 2");
     }
 
     private void repeatAcceptance() {
