@@ -26,6 +26,8 @@ import org.agrona.DirectBuffer;
 
 /** Decodes client commands, runs each at most once, and answers those that cannot run. */
 public final class RequestIntake {
+    private static final int WITHDRAWAL_RESERVE_RULES_VERSION = 5;
+
     /** Earlier rules ignore the timeout and the price protection of a repeat. */
     private static final int FULL_HASH_RULES_VERSION = 5;
 
@@ -235,9 +237,12 @@ public final class RequestIntake {
                 state.requests().getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
         int rowCount =
                 state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
+        // Cancels of unknown targets are refused at maxLiveRows, but nothing can refuse a withdrawal.
+        long maxRowCount = (state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION ? 2L : 1L)
+                * state.settings().maxLiveRows();
         boolean mayBeElsewhere = atAllSites
                 && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED)
-                && rowCount < state.settings().maxLiveRows();
+                && rowCount < maxRowCount;
         state.requests().addTombstone(request.accountId, request.targetRequestId, request.instrumentId);
         if (!mayBeElsewhere
                 && !lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId)) {

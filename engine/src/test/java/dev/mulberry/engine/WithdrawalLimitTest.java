@@ -1,0 +1,53 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.engine.TestSite.DEALER;
+import static dev.mulberry.engine.TestSite.INSTRUMENT;
+import static dev.mulberry.engine.TestSite.TRADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.protocol.Protocol;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A mass cancel ends its session's unanswered post at a cut-off site, although many cancels are waiting for that site. */
+class WithdrawalLimitTest {
+    private static final int MAX_LIVE_ROWS = 256;
+    private static final long MASS_CANCEL_ID = 1_000_000;
+
+    private final TestVenue venue = new TestVenue(site -> new EngineSettings(site, 3, 4096, 4096, 0, MAX_LIVE_ROWS));
+    private final TestSite a = venue.getSite(0);
+    private final TestSite c = venue.getSite(2);
+
+    @Test
+    void cancelsOfUnknownTargetsLeaveRoomForAWithdrawal() {
+        venue.setIsolated(c.site, true);
+        for (int index = 1; index <= MAX_LIVE_ROWS; index++) {
+            a.cancel(TRADER, 1000 + index, index);
+        }
+
+        assertDelayedPostIsEnded();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A withdrawal beyond the memory bound is skipped", withExceptions = AssertionError.class)
+    void otherWithdrawalsLeaveRoomForAWithdrawal() {
+        venue.setIsolated(c.site, true);
+        for (int index = 1; index <= 2 * MAX_LIVE_ROWS; index++) {
+            a.commit(a.commands.writeWithdrawal(TRADER, MASS_CANCEL_ID, INSTRUMENT, index, /* atAllSites= */ true));
+        }
+
+        assertDelayedPostIsEnded();
+    }
+
+    private void assertDelayedPostIsEnded() {
+        a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
+        a.commit(a.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, Protocol.ALL_INSTRUMENTS));
+        venue.advance(5000);
+        c.offer(1, 90);
+        venue.setIsolated(c.site, false);
+        venue.advance(6000);
+
+        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
+    }
+}
