@@ -1,21 +1,18 @@
-# The transfer throttle counted reads instead of bytes
+# Long simulator runs miss the progress limit
 
-**Found by.** The simulator.
+**Open.** Found by the simulator, in about one seed of 2,000.
 
-**Symptom.** About one simulator seed in 3,000 missed the 20 s limit for progress after the heal. In seed 910,350 on c74184a, a node with an
-empty disk had to copy most of the 88,000 events of a 75 s run, and was receiving a page of 17 events every 8 ms when the limit ended.
+**Symptom.** Seeds that trade for 75 s or more, because a retirement waits for both survivors, can miss the 20 s limit after the heal.
 
-**Cause.** The throttle is meant to allow 16 MB/s, but allowed one read per 8 ms whatever its size. The simulator's reads are up to 128
-times smaller, so its busy nodes copied at 128 kB/s. Runs became long enough to show that once a retirement waited for both survivors. Real
-nodes use full-size reads, and were not affected.
+| Seed | State at the limit |
+|---|---|
+| 910,350 on c74184a | A node with an empty disk was copying 88,000 events, at one page of 17 per 8 ms |
+| 930,114 on fce791d | A site had imported 91,000 of 101,000 events, and was still importing |
+| 930,365 on fce791d | A replacement had imported one shard, and 1.1 MB of the other |
 
-**Fix.** The interval follows from the size of a read. The limit, the workload and the load that the seeds feign are unchanged. Ending that
-load at the heal, or a longer limit, would have weakened the check.
+**Cause.** In the first, the transfer throttle allows one read per 8 ms, and the simulator's reads are 128 times smaller than a real node's.
+The other two probably meet the scaled-down shipping windows in the same way; that is not confirmed.
 
-**Review.** An independent tester (a model) found that this had weakened the simulator. It changed only simulated timing: the pause after a
-read fell from 8 ms to at most 125 microseconds, during the faults too, so fewer of them overlapped a transfer or a queued read. Seeds now
-keep the pause of 8 ms during the faults and for 10 s after the heal, half of the limit. Only the rest is copied at the real byte rate.
-
-**Tests.** `TransferThrottleTest` and `SlowTransferScenarioTest`.
-
-**Cost.** Nothing in production. A seed no longer fails merely because its history cannot be copied in 20 s at 128 kB/s.
+**Failed attempts.** A throttle that counts bytes is the same in production. But an independent tester (a model) showed that it only made the
+simulator less strict, because fewer faults overlapped a transfer. Keeping the old rate until 10 s after the heal restored that, but a second
+tester found the progress check still weaker. Both changes are reverted.

@@ -72,7 +72,7 @@ public final class ReplicaHost implements Loop {
         this.storage = storage;
         this.statuses = statuses;
         this.pipeline = new Pipeline(replicas, node, loop);
-        this.transferThrottle = new TransferThrottle(node.getSettings(), loop::getTransferPressure);
+        this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
         this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
         this.historyExecutor = new ReplayExecutor(loop.getBackgroundExecutor());
         this.memoryBudget = new LogMemoryBudget(node.getSettings(), replicas);

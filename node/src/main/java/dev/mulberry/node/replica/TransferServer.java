@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** Answers other replicas' requests for this replica's snapshot and history. */
 final class TransferServer {
+    private static final int CHUNK_BYTES = 128 * 1024;
+    private static final int MIN_CHUNK_BYTES = 1024;
+
     private final Replica replica;
     private final ReplicaHost host;
     private final SnapshotFile snapshotFile;
@@ -22,7 +25,7 @@ final class TransferServer {
         this.host = host;
         this.snapshotFile = snapshotFile;
         this.history = history;
-        this.chunkBytes = host.getTransferThrottle().getChunkBytes();
+        this.chunkBytes = host.getNodeContext().getSettings().scaleSize(CHUNK_BYTES, MIN_CHUNK_BYTES);
     }
 
     void onSnapshotRequest(int senderId, SnapshotRequest request) {

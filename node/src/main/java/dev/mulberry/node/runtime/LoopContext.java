@@ -48,11 +48,6 @@ public interface LoopContext {
         return Math.clamp((getNodeBusyShare() - 0.7) / 0.15, 0, 1);
     }
 
-    /** Returns the pressure by which transfers of snapshots and history are throttled. The simulator's can exceed 1. */
-    default double getTransferPressure() {
-        return getLoadPressure();
-    }
-
     /** Makes the runtime call {@link Loop#poll} soon. */
     void wake();
 }

@@ -90,10 +90,6 @@ final class NodeProcess implements NodeRuntime {
         return cluster.createObservers(shard);
     }
 
-    int getTransferSlowdown() {
-        return host.getTransferSlowdown();
-    }
-
     double getBusyShare() {
         return host.getBusyShare();
     }

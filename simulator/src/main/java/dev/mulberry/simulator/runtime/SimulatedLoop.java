@@ -89,11 +89,6 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     @Override
-    public double getTransferPressure() {
-        return getLoadPressure() * process.getTransferSlowdown();
-    }
-
-    @Override
     public void wake() {
         if (!isWakePending) {
             isWakePending = true;

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
 
-    /** The ratio of a real node's read to the smallest simulated one. */
-    private static final int MAX_TRANSFER_SLOWDOWN = 128;
-
     private final SortedMap<Integer, Shard> shardsById = new TreeMap<>();
     private final List<ReplacedHost> replacedHosts = new ArrayList<>();
     private final Cluster cluster;
@@ -42,7 +39,6 @@ public final class SimulatedNode {
     private boolean isDiskHung;
     private boolean isArchiveHung;
     private double busyShare;
-    private long slowTransferEndNanos;
     private @Nullable NodeProcess process;
 
     SimulatedNode(Cluster cluster, NodeConfig config) {
@@ -199,11 +195,6 @@ public final class SimulatedNode {
         busyShare = share;
     }
 
-    /** For {@code duration} from now, makes the node pause as long after a scaled read as after a real one, while it is busy. */
-    public void slowDownTransfers(Duration duration) {
-        slowTransferEndNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
-    }
-
     public void setDiskLatency(Duration typicalLatency) {
         diskLatencyNanos = typicalLatency.toNanos();
     }
@@ -240,12 +231,6 @@ public final class SimulatedNode {
 
     long getDiskLatencyNanos() {
         return diskLatencyNanos;
-    }
-
-    int getTransferSlowdown() {
-        return cluster.getScheduler().getNowNanos() < slowTransferEndNanos
-                ? Math.min(config.settings().bufferScale(), MAX_TRANSFER_SLOWDOWN)
-                : 1;
     }
 
     double getBusyShare() {

@@ -13,17 +13,12 @@ import java.util.stream.Stream;
 record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
     private static final int MAX_BURST_REQUEST_COUNT = 300;
 
-    /** Half of the limit for progress. What is left then is copied at a real busy node's byte rate. */
-    private static final Duration SLOW_TRANSFER_DURATION_AFTER_HEAL = Duration.ofSeconds(10);
-
     void runRound() {
         RandomGenerator random = choices.getRandom();
         // The long rounds outlast the delay before replicas are moved.
         Duration phaseDuration = Duration.ofSeconds(random.nextInt(8) == 0 ? 10 : random.nextInt(2, 5));
         DiskFaults diskFaults = new DiskFaults(simulation, choices);
         OperatorFaults operatorFaults = new OperatorFaults(simulation, choices);
-        // Simulated logs are short, so at a real byte rate few faults would overlap a transfer.
-        slowDownTransfers(Duration.ofDays(1));
         workload.start();
         if (random.nextBoolean()) {
             operatorFaults.changePolicy();
@@ -51,12 +46,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         simulation.runFor(phaseDuration);
         faults.stop();
         workload.stop();
-        slowDownTransfers(SLOW_TRANSFER_DURATION_AFTER_HEAL);
         simulation.healAndVerify();
-    }
-
-    private void slowDownTransfers(Duration duration) {
-        simulation.getCluster().getNodes().forEach(node -> node.slowDownTransfers(duration));
     }
 
     private void retireSite(SiteLoss siteLoss, DiskFaults diskFaults) {
