@@ -69,7 +69,7 @@ class ResentCancelTest extends SessionFixture {
                                 .last(BooleanType.TRUE)
                                 .putReports(reports.getBuffer(), 0, reports.getLength()));
 
-        assertEvents("OUTCOME_UNKNOWN 2");
+        assertEvents("repeated 2", "OUTCOME_UNKNOWN 2");
     }
 
     private void repeatAcceptance() {
