@@ -14,9 +14,9 @@ so it covered what a accepted in the next second.
 Counting restarts after a pause of 1 s between mass cancels.
 
 That was not enough. Under load, a lagging site had accepted a mass cancel of its own just before a burst, so the count stayed above 0. A site now also logs at most two early copies per scope and second
-of acceptance. None is then merged while it matters, and the others take effect at their import.
+of acceptance. None is then merged while it matters, and the others [end their known targets](early-copy-limit-drops-mass-cancel.md) without being logged.
 
 **Still open.** A client can repeat nine mass cancels within 1 s at a lagging site. A posting from the next second is then cancelled if it is at the third site, or if the series includes a mass cancel that its site has not logged.
 An exact answer needs a row per mass cancel, without a bound.
 
-**Test.** `EarlyMassCancelTest`. **Cost.** Four columns per scope. An order from the middle of a burst waits for the backlog to be cancelled.
+**Test.** `EarlyMassCancelTest`. **Cost.** Four columns per scope.

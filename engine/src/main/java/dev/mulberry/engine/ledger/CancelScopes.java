@@ -118,6 +118,25 @@ public final class CancelScopes extends RequestRows {
         return copyCount;
     }
 
+    /** Returns whether the latest early copy is recent, and was accepted at most 1 s before {@code timestamp}. */
+    public boolean hasEarlyCopyNearOrAfter(int scope, long timestamp) {
+        int slot = findRecent(scope, table.get(scope, EARLY_COPY_ID));
+        return slot != NOT_RECENT && table.get(scope, SLOT_LIMITS + slot) >= timestamp;
+    }
+
+    /** Covers each log through {@code limit}, as far as it is imported, for a mass cancel that this site has neither logged nor imported. */
+    public void coverBeforeImport(int scope, long requestId, long limit) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            // Only whether the origin is local matters.
+            raiseCutoff(
+                    scope,
+                    site,
+                    Math.min(limit, logs.getLastTimestamp(site)),
+                    Sites.getFirstPeer(localSite),
+                    requestId);
+        }
+    }
+
     public void markEarlyCopy(int scope, long requestId) {
         table.set(scope, EARLY_COPY_ID, requestId);
     }

@@ -110,11 +110,15 @@ public final class MassCancels {
         logEarlyCopy(request);
     }
 
-    /** Likewise for a {@code request} that has its age. */
+    /** Likewise for a {@code request} that has its age. A copy above the rate limit is not logged, but still ends its known targets. */
     void logEarlyCopy(Request request) {
         long acceptanceTimestamp = readHybridTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis);
-        if (scopes.countLocalCopiesNear(scopes.findScope(request.accountId, request.instrumentId), acceptanceTimestamp)
-                >= MAX_EARLY_COPIES_PER_SECOND) {
+        int scope = scopes.findScope(request.accountId, request.instrumentId);
+        if (scopes.countLocalCopiesNear(scope, acceptanceTimestamp) >= MAX_EARLY_COPIES_PER_SECOND
+                && scopes.hasEarlyCopyNearOrAfter(scope, acceptanceTimestamp)) {
+            scopes.coverBeforeImport(
+                    scope, request.requestId, acceptanceTimestamp + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS);
+            sweep.startSweep(request.accountId);
             return;
         }
         logRequest(request, /* afterReconnection= */ false);
