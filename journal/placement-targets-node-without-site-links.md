@@ -7,8 +7,8 @@
 
 **Cause.** Node a3 still reported itself as healthy. Each round planned its two transfers to that least loaded node, and Raft refused them.
 
-**Fix.** Such a node reports that it is unfit, as one with a bad clock does.
+**Fix.** Such a node reports its missing links, and is planned no leadership.
 
 **Test.** `NodeLinkScenarioTest.placementSettlesBesideANodeThatHasLostTheOtherSites`.
 
-**Cost.** The node receives no new replicas until 10 s after its links return.
+**Cost.** The node receives no new replicas until 10 s after its links return, except for [a repair](spare-without-site-links-replaces-no-node.md).

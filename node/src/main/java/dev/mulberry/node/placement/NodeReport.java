@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * One node's answer to a survey.
  *
- * @param healthy whether its clock, its disk space and its links to other sites allow it to lead
+ * @param healthy whether its clock and its disk space allow it to lead
+ * @param missingSiteLinks whether it may only follow, because it lacks a link to another site
  * @param servingClients false once a drain has moved its clients to other nodes
  * @param catchingUp whether it is importing another site's backlog
  * @param saturated whether a thread of its order path has almost no idle time
@@ -17,6 +18,7 @@ import java.util.List;
  */
 record NodeReport(
         boolean healthy,
+        boolean missingSiteLinks,
         boolean servingClients,
         boolean catchingUp,
         boolean saturated,
@@ -47,7 +49,8 @@ record NodeReport(
     static NodeReport of(
             NodeContext node, boolean servingClients, boolean saturated, List<ReplicaStatus> statuses, long nowNanos) {
         return new NodeReport(
-                node.getClockGuard().mayStamp() && !node.isDiskNearlyFull() && !node.isMissingSiteLinks(),
+                node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
+                node.isMissingSiteLinks(),
                 servingClients,
                 node.isCatchingUp(nowNanos),
                 saturated,

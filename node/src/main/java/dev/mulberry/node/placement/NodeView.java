@@ -4,12 +4,14 @@ package dev.mulberry.node.placement;
  * One node, as the planners see it.
  *
  * @param stable whether it has been healthy for long enough to be given more work
+ * @param stableAsFollower like {@code stable}, but ignoring its links to other sites, which a follower does not need
  */
 record NodeView(
         int nodeId,
         NodeState state,
         Liveness liveness,
         boolean stable,
+        boolean stableAsFollower,
         boolean servingClients,
         boolean certificateExpired,
         int shardLoopCount) {
@@ -25,7 +27,12 @@ record NodeView(
     }
 
     boolean acceptsWork() {
-        return state == NodeState.ACTIVE && liveness == Liveness.RUNNING && stable;
+        return acceptsRepair() && stable;
+    }
+
+    /** Returns whether it can take a replica that a group lacks or must evacuate. */
+    boolean acceptsRepair() {
+        return state == NodeState.ACTIVE && liveness == Liveness.RUNNING && stableAsFollower;
     }
 
     boolean isDown() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Plans one round of replica moves. A move adds a learner, promotes it once it holds the log and the history, and only
@@ -52,10 +53,8 @@ final class ReplicaPlanner {
             List<Move> candidates = unmovedGroups.stream()
                     .flatMap(group -> findBestMove(group).stream())
                     .toList();
-            Optional<Move> picked = candidates.stream()
-                    .filter(move -> site.getNode(move.sourceId()).needsEvacuation() || site.lacksVoters(move.group()))
-                    .findFirst()
-                    .or(() -> pickBalancingMove(candidates));
+            Optional<Move> picked =
+                    candidates.stream().filter(this::isRepair).findFirst().or(() -> pickBalancingMove(candidates));
             if (picked.isEmpty()) {
                 return;
             }
@@ -79,9 +78,19 @@ final class ReplicaPlanner {
                         && site.getNode(voterId).acceptsWork());
     }
 
+    private boolean isRepair(Move move) {
+        return site.getNode(move.sourceId()).needsEvacuation() || site.lacksVoters(move.group());
+    }
+
+    /** A node that cannot lead is the target only of a repair that has no other. */
     private Optional<Move> findBestMove(GroupView group) {
+        return findBestMove(group, NodeView::acceptsWork)
+                .or(() -> findBestMove(group, NodeView::acceptsRepair).filter(this::isRepair));
+    }
+
+    private Optional<Move> findBestMove(GroupView group, Predicate<NodeView> targetFilter) {
         return site.nodes().stream()
-                .filter(node -> node.acceptsWork() && !group.members().isMember(node.nodeId()))
+                .filter(node -> targetFilter.test(node) && !group.members().isMember(node.nodeId()))
                 .map(NodeView::nodeId)
                 .min(Comparator.comparingDouble(loads::getLoad))
                 .map(targetId -> new Move(group, pickDepartingVoter(group), targetId));

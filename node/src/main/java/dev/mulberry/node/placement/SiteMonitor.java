@@ -22,6 +22,7 @@ final class SiteMonitor {
 
     private final int site;
     private final Map<Integer, Long> healthySinceNanos = new HashMap<>();
+    private final Map<Integer, Long> linkedSinceNanos = new HashMap<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
     private final Map<Integer, LoadEstimator> estimatorsByGroup = new HashMap<>();
     private List<String> problems = List.of();
@@ -68,12 +69,15 @@ final class SiteMonitor {
 
     private NodeView observeNode(int nodeId, NodeState state, @Nullable NodeReport report, long nowNanos) {
         long healthyNanos = measureDuration(healthySinceNanos, nodeId, report != null && report.healthy(), nowNanos);
+        long linkedNanos =
+                measureDuration(linkedSinceNanos, nodeId, report != null && !report.missingSiteLinks(), nowNanos);
         long silentNanos = measureDuration(silentSinceNanos, nodeId, report == null, nowNanos);
         if (report != null) {
             return new NodeView(
                     nodeId,
                     state,
                     Liveness.RUNNING,
+                    Math.min(healthyNanos, linkedNanos) >= STABLE_NANOS,
                     healthyNanos >= STABLE_NANOS,
                     report.servingClients(),
                     report.certificateExpired(),
@@ -81,7 +85,7 @@ final class SiteMonitor {
         }
         Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
         return new NodeView(
-                nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, false, 1);
+                nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, false, false, 1);
     }
 
     private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {

@@ -23,7 +23,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
         return nodes.stream()
                 .filter(node -> node.nodeId() == nodeId)
                 .findFirst()
-                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, 1));
+                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, 1));
     }
 
     /** Returns whether one of the group's replicas is being replaced or added. */
@@ -45,6 +45,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                                 node.nodeId(),
                                 node.state(),
                                 Liveness.RUNNING,
+                                true,
                                 true,
                                 node.servingClients(),
                                 node.certificateExpired(),

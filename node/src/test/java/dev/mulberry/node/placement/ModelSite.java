@@ -106,6 +106,7 @@ final class ModelSite {
                     nodeId,
                     new NodeReport(
                             true,
+                            false,
                             true,
                             false,
                             saturatedNodeIds.contains(nodeId),

@@ -44,7 +44,6 @@ class MissingSiteLinksScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("placement gives no replica to a node that lacks a link to another site")
     void spareNodeReplacesALostNode() {
         getNode("b3").kill();
         runForMillis(12_000);
