@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -159,6 +160,25 @@ class DelayedCancelTest extends ThreeSiteFixture {
         c.offer(2, 90);
 
         assertThat(healAndListPostingIds()).containsExactly(2L);
+    }
+
+    @Test
+    void timeoutOfAStoppedPostingSparesAnotherAccountsPostingInItsRow() {
+        int otherDealer = DEALER + 100;
+        b.commit(b.commands.writeEarlyCancel(DEALER, CANCEL_ID, INSTRUMENT, 1));
+        offerEverywhere(a, 90);
+        a.cancel(DEALER, CANCEL_ID, 1);
+        venue.advance(3000);
+        assertThat(b.engine.getPostingCount()).isZero();
+
+        b.commit(b.commands.writeEarlyCancel(otherDealer, 2, INSTRUMENT, 1));
+        a.commit(a.commands.writePost(otherDealer, 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 0));
+        venue.advance(10_000);
+
+        assertThat(b.findEvents(EventType.CANCEL_PENDING))
+                .filteredOn(event -> event.getAccountId() == otherDealer)
+                .extracting(event -> event.getRequestId())
+                .containsExactly(2L);
     }
 
     @Test

@@ -21,13 +21,17 @@ import dev.mulberry.protocol.Reason;
  * site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel arrives in time.
  */
 final class WithdrawnRows {
+    private static final int ACCOUNT_RULES_VERSION = 5;
     private static final long REMOTE_CANCEL_TIMEOUT_NANOS = 5000 * ShardClock.NANOS_PER_MILLI;
 
     /** Timeouts fall on a common grid, so that they share entries. */
     private static final long TIMEOUT_GRID_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
 
     private static final RowLayout LAYOUT = new RowLayout();
+
+    /** The posting's row and, from {@link #ACCOUNT_RULES_VERSION}, its account id plus 1 in the high half. */
     private static final int POSTING = LAYOUT.addLong();
+
     private static final int POSTING_REQUEST_ID = LAYOUT.addLong();
     private static final int MASS_CANCEL_ID = LAYOUT.addLong();
     private static final int DEADLINE_NANOS = LAYOUT.addLong();
@@ -92,7 +96,8 @@ final class WithdrawnRows {
     void stopPosting(int posting, long cancelId) {
         if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
             state.escrow().withdrawPosting(posting);
-            int row = stoppedPostings.append(posting);
+            long accountKey = state.controls().getRulesVersion() >= ACCOUNT_RULES_VERSION ? getAccountKey(posting) : 0;
+            int row = stoppedPostings.append((accountKey << Integer.SIZE) | posting);
             stoppedPostings.set(row, POSTING_REQUEST_ID, postings.getRequestId(posting));
             stoppedPostings.set(row, MASS_CANCEL_ID, cancelId);
             stoppedPostings.set(
@@ -135,15 +140,22 @@ final class WithdrawnRows {
         }
         long postingRequestId = stoppedPostings.get(stoppedPostings.getHead(), POSTING_REQUEST_ID);
         long massCancelId = stoppedPostings.get(stoppedPostings.getHead(), MASS_CANCEL_ID);
-        int posting = stoppedPostings.getInt(stoppedPostings.getHead(), POSTING);
+        long accountAndPosting = stoppedPostings.get(stoppedPostings.getHead(), POSTING);
+        long accountKey = accountAndPosting >>> Integer.SIZE;
+        int posting = (int) accountAndPosting;
         stoppedPostings.removeHead();
         if (postings.isLive(posting)
                 && postings.getRequestId(posting) == postingRequestId
+                && (accountKey == 0 || accountKey == getAccountKey(posting))
                 && postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)
                 && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
             cancelPosting(posting, massCancelId);
         }
         return true;
+    }
+
+    private long getAccountKey(int posting) {
+        return postings.getAccountId(posting) + 1L;
     }
 
     /** A search may have stopped at withdrawn rows, short of rows that can trade. */
