@@ -7,6 +7,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -88,9 +89,15 @@ final class SiteCommand {
 
         @Override
         int runSession(Session session) throws InterruptedException {
-            if (!force && readLinks(session).isHealthy(getTarget())) {
+            SiteLinkReport report = readLinks(session);
+            if (!force && report.isHealthy(getTarget())) {
                 throw new IllegalStateException("site " + NodeId.formatSiteName(getTarget())
                         + " is healthy, and retiring cannot be undone. Stop its nodes first, or give --force");
+            }
+            List<String> olderSurvivors = report.listOlderSurvivors(getTarget());
+            if (!olderSurvivors.isEmpty()) {
+                throw new IllegalStateException("upgrade site " + String.join(" and site ", olderSurvivors)
+                        + " first: an older release can sell the retired site's quantity twice. Nothing changed");
             }
             int incarnation = sendOrder(session, "site.retire");
             printTable(waitForShards(session, link -> link.cutoffIndexes().size() > incarnation)

@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
@@ -15,13 +16,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** The link statuses of all shard leaders that answered a {@code status} command. */
-record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<SiteLinkStatus> links) {
+/**
+ * The link statuses of all shard leaders that answered a {@code status} command.
+ *
+ * @param olderSites the sites with a node whose release can oversell in a retirement
+ */
+record SiteLinkReport(
+        int shardCount, List<ClusterStatus.SiteRow> sites, List<SiteLinkStatus> links, Set<Integer> olderSites) {
     private record StatusJson(int shardCount, List<ClusterStatus.SiteRow> sites, List<NodeJson> nodes) {}
 
-    private record NodeJson(SectionsJson sections) {}
+    private record NodeJson(String node, SectionsJson sections) {}
 
-    private record SectionsJson(List<SiteLinkStatus> siteLinks) {}
+    /** Releases up to 0.5.0 omit {@code maxRulesVersion}. */
+    private record SectionsJson(List<SiteLinkStatus> siteLinks, int maxRulesVersion) {}
 
     static SiteLinkReport parseStatus(String statusJson) {
         StatusJson status = ControlJson.decodeValue(statusJson, StatusJson.class);
@@ -30,7 +37,20 @@ record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<Si
                 status.sites(),
                 status.nodes().stream()
                         .flatMap(node -> node.sections().siteLinks().stream())
-                        .toList());
+                        .toList(),
+                status.nodes().stream()
+                        .filter(node -> node.sections().maxRulesVersion() < ProvisionalRetirements.FIRST_RULES_VERSION)
+                        .map(node -> NodeId.getSite(NodeId.parseName(node.node())))
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Returns the names of the sites that must be upgraded before {@code target} is retired. */
+    List<String> listOlderSurvivors(int target) {
+        return olderSites.stream()
+                .filter(site -> site != target)
+                .sorted()
+                .map(NodeId::formatSiteName)
+                .toList();
     }
 
     /** Returns the number of shards for which both other sites report a link to {@code site} that meets {@code filter}. */

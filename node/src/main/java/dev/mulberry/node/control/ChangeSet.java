@@ -168,7 +168,7 @@ public final class ChangeSet {
                         endChange(beginChange(new RemoveRestrictionEncoder()).addChangeId(changeId)));
     }
 
-    void setSiteState(int site, SiteState siteState) {
+    public void setSiteState(int site, SiteState siteState) {
         if (siteState.equals(getData().getSiteState(site))) {
             return;
         }

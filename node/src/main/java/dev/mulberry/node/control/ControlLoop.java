@@ -264,8 +264,8 @@ public final class ControlLoop implements Loop {
         followControlGroup();
 
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
-        // Before the shards see a retire order, so that they close the site's logs under these rules.
-        node.raiseSiteRulesVersion(state.getMinRulesVersion());
+        // The shards follow a retire order only under these rules.
+        node.raiseSiteRulesVersion(state.getMinRulesVersion(node.getSite()));
         boolean idle = !group.hasUnappliedChanges();
         deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));

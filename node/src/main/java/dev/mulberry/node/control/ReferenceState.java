@@ -103,9 +103,12 @@ final class ReferenceState {
         return blocked;
     }
 
-    /** Returns the rules version that a retire order proves both survivors to apply, or 0. */
-    int getMinRulesVersion() {
-        return minRulesVersion;
+    /** Returns the rules version that a retire order proves both survivors to apply. It is 0 while the order can become void. */
+    int getMinRulesVersion(int localSite) {
+        boolean isProvisional = minRulesVersion > 0
+                && IntStream.range(0, data.getSiteCount())
+                        .anyMatch(target -> ProvisionalRetirements.isProvisional(data, localSite, target));
+        return isProvisional ? 0 : minRulesVersion;
     }
 
     boolean isActive(int site, long installationId) {

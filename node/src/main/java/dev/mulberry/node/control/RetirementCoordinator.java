@@ -328,7 +328,7 @@ final class RetirementCoordinator implements PeriodicService {
     private static String describeRefusal(int site, CommandException refusal) {
         return "site " + NodeId.formatSiteName(site)
                 + (refusal.getReason() == Reason.UNKNOWN_COMMAND
-                        ? " runs an older release; upgrade it, or send the command to it with --site"
+                        ? " runs an older release; upgrade it first"
                         : " did not consent: " + refusal.getDetail());
     }
 

@@ -1,9 +1,11 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * One attempt to retire a site. The proposing site and the consenting site each record it in a setting of their own, which
@@ -21,6 +23,16 @@ record RetirementProposal(int target, int proposer, int siteTransitionCount, lon
 
     static String getConsentKey(int site) {
         return "retirement.consent." + NodeId.formatSiteName(site);
+    }
+
+    /** Only its own site writes such a key, so that of a retired site stays, without effect, until the replacement clears it. */
+    static boolean isKeyOfRetiredSite(String key, ReferenceData data) {
+        return IntStream.range(0, data.getSiteCount())
+                .filter(site -> data.getSiteState(site).retired())
+                .anyMatch(site -> key.equals(getProposalKey(site))
+                        || key.equals(getConsentKey(site))
+                        || IntStream.range(0, data.getSiteCount())
+                                .anyMatch(target -> key.equals(ProvisionalRetirements.getKey(site, target))));
     }
 
     /** Throws {@link CommandException} unless {@code value} is a result of {@link #formatValue}. */

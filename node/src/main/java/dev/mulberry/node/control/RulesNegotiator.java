@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 
 import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
- * A retire order can start it too. Other nodes adopt that decision, and each records it on its disk.
+ * A decided retire order can start it too. Other nodes adopt that decision, and each records it on its disk.
  *
  * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins with the
  * newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
@@ -69,6 +70,7 @@ public final class RulesNegotiator implements PeriodicService {
         control.registerCommand(
                 ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
         control.addStatusSection("rules_version", node::getSiteRulesVersion);
+        control.addStatusSection("max_rules_version", () -> MAX_RULES_VERSION);
     }
 
     /** Returns whether this node was bootstrapped, and does not know yet whether its cluster is new. Thread-safe. */
@@ -92,9 +94,8 @@ public final class RulesNegotiator implements PeriodicService {
 
     private void startSurvey() {
         List<Integer> nodeIds = node.getTopology().getNodeIds().stream()
-                .filter(nodeId -> !node.getReferenceData()
-                        .getSiteState(NodeId.getSite(nodeId))
-                        .retired())
+                .filter(nodeId -> !ProvisionalRetirements.isRetirementDecided(
+                        node.getReferenceData(), node.getSite(), NodeId.getSite(nodeId)))
                 .toList();
         if (bootstrapUndecided) {
             surveyBootstraps(nodeIds);

@@ -30,7 +30,8 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
                 .filter(link -> link.localSite() == voter
                         && link.site() == otherVoter
                         && link.route() == SiteLinkStatus.Route.DIRECT
-                        && link.condition().isLocalLogValid())
+                        && link.condition().isLocalLogValid()
+                        && !link.importBlocked())
                 .map(SiteLinkStatus::shardId)
                 .distinct()
                 .count();
@@ -38,7 +39,7 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
                 ? Optional.empty()
                 : Optional.of("site " + NodeId.formatSiteName(voter) + " cannot vote on "
                         + (shardCount - votingShardCount) + " of " + shardCount
-                        + " shards: it is rolled back, or lacks a leader, a valid clock or a direct link to site "
+                        + " shards: it is rolled back, has full or hung disks, or lacks a leader, a valid clock or a direct link to site "
                         + NodeId.formatSiteName(otherVoter));
     }
 

@@ -101,10 +101,10 @@ final class StatusCommands {
                     state.retired(),
                     site == data.getWriterSite(),
                     diagnosis.countServingShards()));
-            problems.addAll(diagnosis.listProblems(state));
+            problems.addAll(diagnosis.listProblems(state, node.getSiteRulesVersion()));
         }
         SortedMap<String, String> settings = new TreeMap<>(data.getSettings());
-        settings.keySet().removeIf(StartCounts::isKey);
+        settings.keySet().removeIf(key -> StartCounts.isKey(key) || RetirementProposal.isKeyOfRetiredSite(key, data));
         return new ClusterStatus(
                 NodeId.formatName(node.getNodeId()),
                 shardCount,

@@ -25,4 +25,9 @@ public final class ProvisionalRetirements {
     public static boolean isProvisional(ReferenceData data, int orderingSite, int target) {
         return data.getSettings().containsKey(getKey(orderingSite, target));
     }
+
+    /** Returns whether {@code localSite} holds an order to retire {@code target} that can no longer become void. */
+    public static boolean isRetirementDecided(ReferenceData data, int localSite, int target) {
+        return data.getSiteState(target).retired() && !isProvisional(data, localSite, target);
+    }
 }

@@ -233,7 +233,7 @@ final class LeaderSession {
         NodeContext node = shard.getNodeContext();
         int incarnation = SiteMembership.getAdmittedIncarnation(engine, site);
         boolean isRemote = site != node.getSite();
-        boolean canImport = !node.isShardImportPaused(shard.getShardId()) && !commits.isStalled();
+        boolean canImport = !isImportBlocked();
         return new SiteProgress(
                 incarnation,
                 engine.isRetired(site, incarnation),
@@ -277,7 +277,12 @@ final class LeaderSession {
                                         engine.getImportedIndex(site, localSite),
                                         peer.link.getView(localSite).log().committedIndex())),
                 engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
-                cutoffIndexes);
+                cutoffIndexes,
+                isImportBlocked());
+    }
+
+    private boolean isImportBlocked() {
+        return shard.getNodeContext().isShardImportPaused(shard.getShardId()) || commits.isStalled();
     }
 
     private SiteLinkStatus.Condition getCondition(int site) {

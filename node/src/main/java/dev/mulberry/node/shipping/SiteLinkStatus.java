@@ -11,6 +11,7 @@ import java.util.List;
  * @param exportLagEvents events of the local site that {@code site} is not known to have imported
  * @param strandedQuantity the share and reserve of {@code site} while it is unreachable, otherwise 0
  * @param cutoffIndexes by incarnation, the last index of each closed log of {@code site}
+ * @param importBlocked whether full or hung disks of the local site keep the shard from importing
  */
 public record SiteLinkStatus(
         int shardId,
@@ -23,7 +24,8 @@ public record SiteLinkStatus(
         long importLagEvents,
         long exportLagEvents,
         long strandedQuantity,
-        List<Long> cutoffIndexes) {
+        List<Long> cutoffIndexes,
+        boolean importBlocked) {
 
     /** Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its cut-off. */
     public static boolean areLogsClosed(List<SiteLinkStatus> links, int shardCount, int site, int incarnation) {

@@ -108,7 +108,8 @@ final class SiteMembership {
         if (!engine.isRetired(site, incarnation)) {
             if (hasPeerAnswered
                     && (isReplaced || (order.incarnation() == incarnation && order.retired()))
-                    && !ProvisionalRetirements.isProvisional(data, localSite, site)) {
+                    && !ProvisionalRetirements.isProvisional(data, localSite, site)
+                    && RetirementGate.mayFollowOrder(shard)) {
                 proposeCommand(commands.writeRetireSite(site, incarnation));
             }
         } else if (isReplaced && engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF) {
@@ -117,7 +118,7 @@ final class SiteMembership {
     }
 
     private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {
-        if (view.retired() && !engine.isRetired(site, view.incarnation())) {
+        if (view.retired() && !engine.isRetired(site, view.incarnation()) && RetirementGate.mayFollowOrder(shard)) {
             proposeCommand(commands.writeRetireSite(site, view.incarnation()));
         }
     }

@@ -229,7 +229,7 @@ final class FakeShard extends InMemoryLeader {
                 guard,
                 sites.referenceData);
         node.setSiteIncarnation(sites.incarnations[site]);
-        node.markRulesVersionReported();
+        node.raiseSiteRulesVersion(EntryWriter.MAX_RULES_VERSION);
         node.advanceSiteStartState(SiteStartState.RECORDED);
         if (node.getSiteIncarnation() > 0) {
             CommandWriter commands = new CommandWriter();

@@ -1,0 +1,147 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.control.ControlLoop;
+import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.control.RulesNegotiator;
+import dev.mulberry.node.control.RulesVersionFile;
+import dev.mulberry.node.reference.ProvisionalRetirements;
+import dev.mulberry.node.reference.SiteState;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site c is retired while one site seems to run release 0.5.0, whose rules version 4 can sell an inherited increase twice. */
+class MixedReleaseRetirementScenarioTest extends Scenario {
+    private static final int SITE_A = 0;
+    private static final int SITE_C = 2;
+    private static final int RELEASED_RULES_VERSION = 4;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderOfAnOlderSurvivorWaitsForItsUpgrade(boolean restartsUpgradedSite) throws IOException {
+        Fault oldRelease = startUpgradeExceptAt("b");
+        loseSiteCAfterItSoldAnIncrease();
+
+        retireSiteCWithoutConsent("b");
+        if (restartsUpgradedSite) {
+            cyclePower("a");
+        }
+        runForMillis(5000);
+
+        assertThat(listEvents("b", EventType.SITE_RETIRED)).hasSize(1);
+        assertThat(listEvents("a", EventType.SITE_RETIRED)).isEmpty();
+        assertThat(listProblems()).anyMatch(problem -> problem.contains("Upgrade and start every node"));
+
+        cyclePower("b");
+        oldRelease.heal();
+        runForMillis(8000);
+
+        assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
+        assertThat(buy(connectTrader("a"), 1000)).isEqualTo(60);
+    }
+
+    @Test
+    void survivorsThatAreUpgradedAfterTheLossRetireTheSite() throws IOException {
+        Fault oldRelease = startUpgradeExceptAt("b");
+        postOffer(connectDealer("c"), 90);
+        destroySite("c");
+        cyclePower("a");
+        cyclePower("b");
+        oldRelease.heal();
+        runForMillis(4000);
+
+        runCommand("a", "site.retire", "c");
+        runForMillis(4000);
+
+        assertThat(buy(connectTrader("b"), 90)).isEqualTo(60);
+    }
+
+    @Test
+    void voidOrderStartsNoRulesThatItsTargetCannotApply() throws IOException {
+        Fault oldRelease = startUpgradeExceptAt("c");
+        var _ = simulation.getOperator("a").sendQuery(Queries.runOperatorCommand("site.retire", List.of(List.of("c"))));
+        simulation.runUntil(
+                "site b has consented",
+                () -> getNode("b1")
+                        .getNode()
+                        .getContext()
+                        .getReferenceData()
+                        .getSettings()
+                        .containsKey("retirement.consent.b"));
+        dropMessages(Links.oneWay("a", "b c").and(Scenario::isChangeBatch));
+        runForMillis(20_000);
+
+        assertThat(ProvisionalRetirements.isProvisional(
+                        getNode("a1").getNode().getContext().getReferenceData(), SITE_A, SITE_C))
+                .isTrue();
+        assertThat(simulation.getLiveNodes())
+                .extracting(node -> node.getNode().getContext().getSiteRulesVersion())
+                .containsOnly(RELEASED_RULES_VERSION);
+
+        destroySite("a");
+        oldRelease.heal();
+        runCommand("b", "site.retire", "a");
+        runForMillis(2000);
+        assertThat(runCommand("b", "status")).doesNotContain("retirement.");
+    }
+
+    /** Site c sells 940 of a posting that a forwarded amend raises from 90 to 1,000, and no survivor learns of that. */
+    private void loseSiteCAfterItSoldAnIncrease() {
+        SimulatedClient dealerAtC = connectDealer("c");
+        SimulatedClient dealerAtA = simulation.connectAccount(simulation.getAccount("dealer-1"), "a");
+        dealerAtA.setLastRequestId(1000);
+        SimulatedClient traderAtC = connectTrader("c");
+        Post post = postOffer(dealerAtC, 90).getRequest();
+        dropMessages(Links.oneWay("c", "a b"));
+        dealerAtA.send(id -> Amend.ofQuantity(id, post, 1000));
+        runForMillis(200);
+        assertThat(buyLocally(traderAtC, 1000)).isEqualTo(940);
+        destroySite("c");
+    }
+
+    private Fault startUpgradeExceptAt(String site) throws IOException {
+        simulation = new Simulation(ClusterSettings.DEFAULT, 1, null);
+        for (SimulatedNode node : simulation.getLiveNodes()) {
+            RulesVersionFile.writeVersion(node.getDisk(), RELEASED_RULES_VERSION);
+        }
+        Fault oldRelease = dropMessages(Links.around(site)
+                .and(message -> message.bytes()
+                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
+                        .contains(RulesNegotiator.VERSION_COMMAND)));
+        startCluster(simulation);
+        return oldRelease;
+    }
+
+    /** Does what release 0.5.0 does: logs the order in the control group and in the shard, under any rules version. */
+    private void retireSiteCWithoutConsent(String site) {
+        ControlLoop control = simulation.getNodes(site).stream()
+                .map(node -> (ControlLoop) node.getNode().getLoop(Address.ofControl(node.getId())))
+                .filter(loop -> loop.getControlReplica().isLeader())
+                .findFirst()
+                .orElseThrow();
+        simulation.awaitResult(control.commitEdit(Scope.SITE_LEADER, 0, changes -> {
+            changes.setSiteState(SITE_C, new SiteState(0, true));
+            return "retired site c";
+        }));
+        CommandWriter commands = new CommandWriter();
+        int length = commands.writeRetireSite(SITE_C, 0);
+        awaitLeader(site).getShard(0).propose(commands.getBuffer(), 0, length);
+    }
+}
