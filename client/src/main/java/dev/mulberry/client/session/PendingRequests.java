@@ -165,7 +165,7 @@ final class PendingRequests {
                 querySender,
                 nanoClock,
                 /* canPauseReports= */ options.getReportWindowBytes() != ReportWindow.UNLIMITED);
-        refusals = new RefusalReporter(resendDetector, verifier, listener);
+        refusals = new RefusalReporter(resendDetector, verifier, uncertainRequests, listener);
         this.cursors = cursors;
         this.encoder = encoder;
         this.options = options;

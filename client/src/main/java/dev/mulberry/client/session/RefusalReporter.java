@@ -8,10 +8,16 @@ import dev.mulberry.protocol.Reason;
 final class RefusalReporter {
     private final ResendDetector resendDetector;
     private final RefusalVerifier verifier;
+    private final UncertainRequests uncertainRequests;
     private final SessionListener listener;
     private boolean canVerify;
 
-    RefusalReporter(ResendDetector resendDetector, RefusalVerifier verifier, SessionListener listener) {
+    RefusalReporter(
+            ResendDetector resendDetector,
+            RefusalVerifier verifier,
+            UncertainRequests uncertainRequests,
+            SessionListener listener) {
+        this.uncertainRequests = uncertainRequests;
         this.resendDetector = resendDetector;
         this.verifier = verifier;
         this.listener = listener;
@@ -57,6 +63,7 @@ final class RefusalReporter {
 
     void reportUnknownOutcome(Request request, Reason reason, String detail) {
         resendDetector.addId(request.requestId());
+        uncertainRequests.addRefusedRequest(request);
         listener.onRejected(
                 request,
                 Reason.OUTCOME_UNKNOWN,

@@ -10,15 +10,23 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The postings and orders of which a copy was lost with a connection and may yet arrive. The next mass cancel names them, because
  * only this session can tell them from later requests of the account. Ids rise within a session.
  */
 final class UncertainRequests {
+    /** As many as a node keeps for a connection. Each delays the mass cancel, and an overload can refuse any number. */
+    private static final int MAX_REFUSED_COUNT = 256;
+
     private record Target(int instrumentId, boolean mayBeAtAnotherSite) {}
 
     private final TreeMap<Long, Target> targetsById = new TreeMap<>();
+
+    /** The targets of which only another process can have a copy in flight. They do not count towards {@link #maxCount}. */
+    private final TreeSet<Long> refusedIds = new TreeSet<>();
+
     private final int maxCount;
 
     UncertainRequests(int maxCount) {
@@ -26,14 +34,32 @@ final class UncertainRequests {
     }
 
     void addRequest(Request request) {
-        if (request instanceof Post || request instanceof Order) {
-            targetsById.putIfAbsent(
-                    request.requestId(),
-                    new Target(Objects.requireNonNull(request.instrument()).id(), false));
-            if (targetsById.size() > maxCount) {
-                targetsById.pollFirstEntry();
+        refusedIds.remove(request.requestId());
+        if (addTarget(request) && targetsById.size() - refusedIds.size() > maxCount) {
+            targetsById.pollFirstEntry();
+        }
+    }
+
+    /** Adds a request that was reported as {@code OUTCOME_UNKNOWN}, although this session's copies may all have been refused. */
+    void addRefusedRequest(Request request) {
+        if (addTarget(request)) {
+            refusedIds.add(request.requestId());
+            if (refusedIds.size() > MAX_REFUSED_COUNT) {
+                targetsById.remove(refusedIds.pollFirst());
             }
         }
+    }
+
+    /** Returns whether {@code request} is a posting or order that was absent. */
+    private boolean addTarget(Request request) {
+        return (request instanceof Post || request instanceof Order)
+                && targetsById.putIfAbsent(
+                                request.requestId(),
+                                new Target(
+                                        Objects.requireNonNull(request.instrument())
+                                                .id(),
+                                        false))
+                        == null;
     }
 
     void onReport(ExecutionReportDecoder report) {

@@ -2,6 +2,7 @@ package dev.mulberry.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.QueryRejectedEncoder;
 import dev.mulberry.protocol.Reason;
@@ -23,6 +24,37 @@ class RefusalVerificationTest extends SessionFixture {
         advanceMillis(5);
 
         assertThat(site.getActive().templateIds).doesNotContain(RequestIdQueryDecoder.TEMPLATE_ID);
+    }
+
+    /** Another process of the application may have a copy of request 2 in flight. */
+    @Test
+    void aMassCancelNamesARefusedRequestWhoseOutcomeIsUnknown() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendOrder(2);
+        site.getActive().sendRejection(1, Reason.OVERLOADED, EarlierCopy.NONE);
+        site.getActive().sendRejection(2, Reason.OVERLOADED, EarlierCopy.UNKNOWN);
+        killActiveNode();
+
+        sendRequest(MassCancel.ofAllInstruments(3));
+
+        assertEvents("OVERLOADED 1", "OUTCOME_UNKNOWN 2");
+        assertThat(site.getActive().withdrawnIds).containsExactly(2L);
+    }
+
+    @Test
+    void refusedRequestsDoNotEvictOneThatIsInFlight() {
+        startSession(OPTIONS.withRequestTimeout(Duration.ofSeconds(1)).withMaxPendingRequests(2));
+        sendOrder(1);
+        advanceMillis(1_200);
+        for (long requestId = 2; requestId < 300; requestId++) {
+            sendOrder(requestId);
+            site.getActive().sendRejection(requestId, Reason.OVERLOADED, EarlierCopy.UNKNOWN);
+        }
+
+        sendRequest(MassCancel.ofAllInstruments(300));
+
+        assertThat(site.getActive().withdrawnIds).hasSize(257).contains(1L, 299L);
     }
 
     @Test
