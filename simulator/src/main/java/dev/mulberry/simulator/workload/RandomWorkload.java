@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 public final class RandomWorkload {
     private static final int PRICE_LEVEL_COUNT = 3;
     private static final int RECENT_TARGET_COUNT = 8;
+    private static final int MAX_MASS_CANCEL_BURST_COUNT = 24;
+    private static final int[] MAX_MASS_CANCEL_GAPS_MILLIS = {0, 5, 50, 400};
     private static final long[] LOT_SIZES = {1, 1, 7, 1_000_000_000L};
     private static final int[] QUOTA_WAITS_MILLIS = {0, 250, 250, 1000};
     private static final TimeInForce[] TIMES_IN_FORCE = {
@@ -52,6 +54,7 @@ public final class RandomWorkload {
     private final int maxOrderLots;
     private final int updatePercent;
     private final double moveProbability;
+    private final double massCancelBurstProbability;
     private boolean isRunning;
 
     public RandomWorkload(
@@ -69,6 +72,8 @@ public final class RandomWorkload {
         maxOrderLots = 10 << random.nextInt(5);
         updatePercent = random.nextInt(5, 60);
         moveProbability = random.nextBoolean() ? 0 : random.nextDouble(0.1);
+        massCancelBurstProbability = random.nextInt(3) == 0 ? random.nextDouble(0.5) : 0;
+        clients.forEach(client -> client.setUsesCounterIds(random.nextBoolean()));
     }
 
     public void start() {
@@ -105,7 +110,7 @@ public final class RandomWorkload {
 
     private void sendRequest() {
         SimulatedClient client = clients.get(random.nextInt(clients.size()));
-        List<Target> targets = targetsByAccount.computeIfAbsent(client.getAccount(), _ -> new ArrayList<>());
+        List<Target> targets = getTargets(client);
         Instrument instrument = instruments.get(random.nextBoolean() ? 0 : random.nextInt(instruments.size()));
         boolean isDealer = client.getRole() == AccountRole.DEALER;
         if (random.nextDouble() < moveProbability) {
@@ -117,15 +122,42 @@ public final class RandomWorkload {
         } else if (random.nextInt(60) == 0) {
             client.readStableHistory(instrument.shard());
         } else if (random.nextInt(100) == 0) {
-            client.send(id -> new MassCancel(id, random.nextBoolean() ? instrument : null));
+            sendMassCancels(
+                    client,
+                    instrument,
+                    random.nextDouble() < massCancelBurstProbability
+                            ? random.nextInt(2, MAX_MASS_CANCEL_BURST_COUNT)
+                            : 1,
+                    MAX_MASS_CANCEL_GAPS_MILLIS[random.nextInt(MAX_MASS_CANCEL_GAPS_MILLIS.length)]);
         } else if (!targets.isEmpty() && random.nextInt(isDealer ? 100 : 300) < updatePercent) {
             int age = random.nextInt(Math.min(targets.size(), RECENT_TARGET_COUNT));
             client.send(id -> createUpdate(id, targets.get(targets.size() - 1 - age), isDealer));
         } else {
-            TrackedRequest<Request> sent =
-                    client.send(id -> isDealer ? createPost(id, instrument) : createOrder(id, instrument));
-            targets.add(new Target(instrument, sent.getRequest().requestId()));
+            sendPostOrOrder(client, instrument);
         }
+    }
+
+    /** Sends {@code massCancelCount} mass cancels, and between each two a posting or order that only the later one covers. */
+    private void sendMassCancels(SimulatedClient client, Instrument instrument, int massCancelCount, int maxGapMillis) {
+        client.send(id -> new MassCancel(id, random.nextBoolean() ? instrument : null));
+        if (massCancelCount > 1) {
+            sendPostOrOrder(client, instrument);
+            scheduler.schedule(Duration.ofMillis(random.nextInt(maxGapMillis + 1)), () -> {
+                if (isRunning) {
+                    sendMassCancels(client, instrument, massCancelCount - 1, maxGapMillis);
+                }
+            });
+        }
+    }
+
+    private void sendPostOrOrder(SimulatedClient client, Instrument instrument) {
+        TrackedRequest<Request> sent = client.send(id ->
+                client.getRole() == AccountRole.DEALER ? createPost(id, instrument) : createOrder(id, instrument));
+        getTargets(client).add(new Target(instrument, sent.getRequest().requestId()));
+    }
+
+    private List<Target> getTargets(SimulatedClient client) {
+        return targetsByAccount.computeIfAbsent(client.getAccount(), _ -> new ArrayList<>());
     }
 
     private void moveClient(SimulatedClient client) {

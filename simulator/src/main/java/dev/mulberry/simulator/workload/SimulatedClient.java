@@ -50,6 +50,7 @@ public final class SimulatedClient {
     private SessionDriver driver;
     private int site;
     private long lastRequestId;
+    private boolean usesCounterIds;
     private @Nullable TrackedRequest<?> lastRequest;
 
     public SimulatedClient(
@@ -77,6 +78,11 @@ public final class SimulatedClient {
         lastRequestId = requestId;
     }
 
+    /** Selects ids of the application's own counter, which the library cannot tell from a resend, or ids of {@code nextRequestId}. */
+    void setUsesCounterIds(boolean usesCounterIds) {
+        this.usesCounterIds = usesCounterIds;
+    }
+
     public AccountRole getRole() {
         return account.role();
     }
@@ -97,7 +103,11 @@ public final class SimulatedClient {
     /** Sends the request that {@code requestFactory} builds from the next request id. */
     public <R extends Request> TrackedRequest<R> send(LongFunction<R> requestFactory) {
         TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
-        getDriver().sendNewRequest(tracked.getRequest());
+        if (usesCounterIds) {
+            getDriver().sendRequest(tracked.getRequest());
+        } else {
+            getDriver().sendNewRequest(tracked.getRequest());
+        }
         lastRequest = tracked;
         store.addRequest(tracked);
         return tracked;
