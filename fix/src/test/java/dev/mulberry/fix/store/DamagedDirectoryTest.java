@@ -123,7 +123,11 @@ class DamagedDirectoryTest {
         try {
             assertOpensWhole();
         } catch (CorruptDataException | IllegalStateException e) {
-            assertRefused("sessions.db");
+            // A query wraps the checked exception.
+            assertThat(e instanceof CorruptDataException ? e : e.getCause())
+                    .isInstanceOf(CorruptDataException.class)
+                    .hasMessageContaining("sessions.db is damaged");
+            assertRefused("sessions.db is damaged");
         }
     }
 
