@@ -199,12 +199,13 @@
     <field name="index" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Logs a copy of a mass cancel that another site has logged and this one has not imported. -->
+  <!-- Applies a mass cancel that another site has logged and this one has not imported. -->
   <sbe:message name="EarlyMassCancelCommand" id="32" sinceVersion="5">
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int32"/>
-    <field name="acceptanceTimestamp" id="4" type="int64"/>
+    <field name="acceptanceTimestamp" id="4" type="int64" description="For an unsolicited one, the last timestamp that it covers in this site's log"/>
+    <field name="followsTombstone" id="5" type="flag" description="If set, the known targets end and no copy is logged"/>
   </sbe:message>
 
   <!-- Withdraws what was accepted before the operator gave a close or a disable. Needs rules version 5. -->

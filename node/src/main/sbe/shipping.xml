@@ -83,7 +83,8 @@
       <field name="accountId" id="3" type="int32"/>
       <field name="instrumentId" id="4" type="int32"/>
       <field name="requestId" id="5" type="int64"/>
-      <field name="acceptanceTimestamp" id="6" type="int64"/>
+      <field name="acceptanceTimestamp" id="6" type="int64" description="For an unsolicited one, the last timestamp that it covers in the receiver's log"/>
+      <field name="followsTombstone" id="7" type="uint8" description="1 if the receiver may lack a tombstone of the account"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

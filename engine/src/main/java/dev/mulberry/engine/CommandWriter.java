@@ -297,12 +297,17 @@ public final class CommandWriter {
     }
 
     public int writeEarlyMassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {
+        return writeEarlyMassCancel(new PendingMassCancel(accountId, requestId, instrumentId, acceptanceTimestamp));
+    }
+
+    public int writeEarlyMassCancel(PendingMassCancel massCancel) {
         return new EarlyMassCancelCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
-                .accountId(accountId)
-                .requestId(requestId)
-                .instrumentId(instrumentId)
-                .acceptanceTimestamp(acceptanceTimestamp)
+                .accountId(massCancel.accountId())
+                .requestId(massCancel.requestId())
+                .instrumentId(massCancel.instrumentId())
+                .acceptanceTimestamp(massCancel.acceptanceTimestamp())
+                .followsTombstone(encodeFlag(massCancel.followsTombstone()))
                 .limit();
     }
 

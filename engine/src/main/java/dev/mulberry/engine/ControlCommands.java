@@ -65,7 +65,8 @@ final class ControlCommands {
                         command.accountId(),
                         command.requestId(),
                         command.instrumentId(),
-                        command.acceptanceTimestamp());
+                        command.acceptanceTimestamp(),
+                        command.followsTombstone() != 0);
             }
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
                 earlyCancel.wrapAndApplyHeader(buffer, offset, header);

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
@@ -246,6 +247,15 @@ public final class ShardEngine {
     /** Returns whether an early mass cancel command may have an effect. */
     public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
         return processor.getLifecycle().needsEarlyMassCancel(accountId, requestId, instrumentId);
+    }
+
+    /** Likewise for {@code massCancel}, which may be unsolicited. */
+    public boolean needsEarlyMassCancel(PendingMassCancel massCancel) {
+        return massCancel.requestId() == MassCancels.UNSOLICITED
+                ? processor
+                        .getLifecycle()
+                        .needsEarlyWithdrawal(massCancel.accountId(), massCancel.acceptanceTimestamp())
+                : needsEarlyMassCancel(massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId());
     }
 
     /** Returns the reachability of the last site-contact command, initially true. */

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.PostingState;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongLongConsumer;
 
 /** Answers reads. A read runs on one replica only, so it must not change the state, not even to apply a transition. */
 final class ShardQueries {
@@ -113,11 +115,15 @@ final class ShardQueries {
         int lastRow = (int) Math.min(scopes.getLastRow(), (long) cursor + maxRowCount);
         IntStream.rangeClosed(cursor + 1, lastRow)
                 .filter(scope -> scopes.isLive(scope) && scopes.getAccountId(scope) != Withdrawals.ALL_ACCOUNTS)
-                .forEach(scope -> scopes.visitUnacknowledged(
-                        scope,
-                        site,
-                        (requestId, timestamp) -> massCancels.add(new PendingMassCancel(
-                                scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), timestamp))));
+                .forEach(scope -> {
+                    LongLongConsumer collector = (requestId, timestamp) -> massCancels.add(new PendingMassCancel(
+                            scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), timestamp));
+                    long withdrawalCutoff = scopes.findUnacknowledgedWithdrawal(scope, site);
+                    if (withdrawalCutoff > 0) {
+                        collector.accept(MassCancels.UNSOLICITED, withdrawalCutoff - 1);
+                    }
+                    scopes.visitUnacknowledged(scope, site, collector);
+                });
         return lastRow == scopes.getLastRow() ? 0 : lastRow;
     }
 

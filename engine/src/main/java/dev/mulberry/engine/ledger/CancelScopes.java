@@ -72,6 +72,7 @@ public final class CancelScopes extends RequestRows {
     private static final int EARLY_COPY_ID = LAYOUT.addLong();
 
     private static final MergedCopyCounts MERGED_COPY_COUNTS = new MergedCopyCounts(LAYOUT);
+    private static final LoggedWithdrawals LOGGED_WITHDRAWALS = new LoggedWithdrawals(LAYOUT);
 
     private final OriginLogs logs;
     private final Membership membership;
@@ -253,10 +254,10 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    /** Returns whether the last event of {@code site} is below a final cut-off for all instruments of {@code accountId}. */
-    public boolean coversLastEvent(int accountId, int site) {
+    /** Returns whether {@code timestamp} in the log of {@code site} is below a final cut-off for all instruments of {@code accountId}. */
+    public boolean coversAccount(int accountId, int site, long timestamp) {
         int scope = findScope(accountId, Protocol.ALL_INSTRUMENTS);
-        return scope != NO_ROW && coversFinally(scope, site, logs.getLastTimestamp(site));
+        return scope != NO_ROW && coversFinally(scope, site, timestamp);
     }
 
     /** Applies an ACCOUNT_WITHDRAWN event of {@code origin}, all of whose targets this site has imported. */
@@ -264,6 +265,16 @@ public final class CancelScopes extends RequestRows {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             raiseCutoff(scope, site, withdrawal.get(EventField.getTimestampField(site)) - 1, origin, 0);
         }
+    }
+
+    /** Records {@code withdrawal}, the last event of {@code origin}, for {@link #findUnacknowledgedWithdrawal}. */
+    public void recordWithdrawal(int scope, int origin, Event withdrawal) {
+        LOGGED_WITHDRAWALS.addEvent(table, scope, origin, logs.getLastIndex(origin), withdrawal);
+    }
+
+    /** Returns the exclusive cut-off of ACCOUNT_WITHDRAWN events in the log of {@code site}, or 0 if that site has acknowledged them all. */
+    public long findUnacknowledgedWithdrawal(int scope, int site) {
+        return LOGGED_WITHDRAWALS.findUnacknowledgedCutoff(table, scope, site, logs);
     }
 
     /** Returns the exclusive cut-off that the mass cancels which this site accepted have set in the log of {@code site}. */

@@ -7,7 +7,7 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import java.util.concurrent.TimeUnit;
 
-/** The cancels that another site has sent ahead of a backlog which also holds their targets. Rows are keyed by the target. */
+/** The cancels that another site has sent ahead of a backlog, whose targets this site has yet to import or receive. Rows are keyed by the target. */
 public final class EarlyCancels {
     public static final long ABSENT = -1;
 
@@ -47,6 +47,10 @@ public final class EarlyCancels {
         int row = rows.insertRow(RequestRows.packIds(accountId, instrumentId), targetRequestId);
         rows.getTable().set(row, CANCEL_ID, requestId);
         rows.getTable().set(row, EXPIRY_NANOS, state.clock().getShardTimeNanos() + RETENTION_NANOS);
+    }
+
+    public boolean containsTarget(int accountId, long targetRequestId, int instrumentId) {
+        return findRow(accountId, targetRequestId, instrumentId) != NO_ROW;
     }
 
     /** Removes the cancel of the target and returns its request id, or {@link #ABSENT}. */

@@ -17,6 +17,7 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
+import dev.mulberry.protocol.Protocol;
 import java.util.function.IntConsumer;
 
 /**
@@ -138,13 +139,24 @@ public final class Lifecycle {
                 && !deferredCancels.containsCopy(accountId, requestId, instrumentId);
     }
 
-    /** Acts on another site's mass cancel before its event arrives. It is logged before the next fill. */
-    public void applyEarlyMassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {
+    /** Likewise for an unsolicited mass cancel that covers this site's log through {@code timestamp}. */
+    public boolean needsEarlyWithdrawal(int accountId, long timestamp) {
+        return massCancels.needsEarlyWithdrawal(accountId, timestamp);
+    }
+
+    /** Acts on another site's mass cancel before its event arrives. The parameters are those of {@code PendingMassCancel}. */
+    public void applyEarlyMassCancel(
+            int accountId, long requestId, int instrumentId, long acceptanceTimestamp, boolean followsTombstone) {
+        if (requestId == MassCancels.UNSOLICITED && needsEarlyWithdrawal(accountId, acceptanceTimestamp)) {
+            massCancels.coverLocalEvents(request.reset(accountId, 0, Protocol.ALL_INSTRUMENTS, 0), acceptanceTimestamp);
+        }
         if (acceptanceTimestamp <= 0 || !needsEarlyMassCancel(accountId, requestId, instrumentId)) {
             return;
         }
         request.reset(accountId, requestId, instrumentId, 0);
-        if (log.canAppend() && deferredCancels.getCount() == 0) {
+        if (followsTombstone) {
+            massCancels.coverBeforeImport(request, acceptanceTimestamp);
+        } else if (log.canAppend() && deferredCancels.getCount() == 0) {
             massCancels.logEarlyCopy(request, acceptanceTimestamp);
         } else if (deferredCancels.getCount() < state.settings().maxLiveRows()) {
             deferredCancels.appendEarlyMassCancel(request, acceptanceTimestamp);
@@ -282,6 +294,10 @@ public final class Lifecycle {
 
     Cancels getCancels() {
         return cancels;
+    }
+
+    EarlyCancels getEarlyCancels() {
+        return earlyCancels;
     }
 
     Amends getAmends() {

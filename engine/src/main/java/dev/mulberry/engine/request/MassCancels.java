@@ -116,13 +116,33 @@ public final class MassCancels {
         int scope = scopes.findScope(request.accountId, request.instrumentId);
         if (scopes.countLocalCopiesNear(scope, acceptanceTimestamp) >= MAX_EARLY_COPIES_PER_SECOND
                 && scopes.hasEarlyCopyNearOrAfter(scope, acceptanceTimestamp)) {
-            scopes.coverBeforeImport(
-                    scope, request.requestId, acceptanceTimestamp + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS);
-            sweep.startSweep(request.accountId);
+            coverBeforeImport(request, acceptanceTimestamp);
             return;
         }
         logRequest(request, /* afterReconnection= */ false);
         scopes.markEarlyCopy(scopes.findScope(request.accountId, request.instrumentId), request.requestId);
+    }
+
+    /** Ends the known targets of another site's mass cancel, without logging a copy. */
+    void coverBeforeImport(Request request, long acceptanceTimestamp) {
+        int scope = withdrawals.findOrCreateScope(request.accountId, request.instrumentId);
+        long limit = acceptanceTimestamp + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+        scopes.coverBeforeImport(scope, request.requestId, limit);
+        coverLocalEvents(request, state.clock().findMaxTimestampAt(limit));
+    }
+
+    boolean needsEarlyWithdrawal(int accountId, long timestamp) {
+        return datesFromEarliestCopy()
+                && RequestRules.isValidId(accountId)
+                && !scopes.coversAccount(accountId, state.getLocalSite(), timestamp);
+    }
+
+    /** Covers this site's log through {@code timestamp}, for another site's mass cancel {@code request}. */
+    void coverLocalEvents(Request request, long timestamp) {
+        int scope = withdrawals.findOrCreateScope(request.accountId, request.instrumentId);
+        // Only whether the origin is local matters.
+        scopes.coverLocalEvents(scope, Sites.getFirstPeer(state.getLocalSite()), request.requestId, timestamp);
+        sweep.startSweep(request.accountId);
     }
 
     /** Withdraws all that this site knows of the account, without an event. */
@@ -139,6 +159,13 @@ public final class MassCancels {
             withdrawal.set(EventField.getTimestampField(site), scopes.getLocalCutoff(scope, site));
         }
         log.append(withdrawal);
+        recordWithdrawal(scope, state.getLocalSite(), withdrawal);
+    }
+
+    private void recordWithdrawal(int scope, int origin, Event withdrawal) {
+        if (datesFromEarliestCopy()) {
+            scopes.recordWithdrawal(scope, origin, withdrawal);
+        }
     }
 
     void onImportedEvent(int origin, Event event) {
@@ -154,7 +181,9 @@ public final class MassCancels {
             }
             sweep.startSweep(event.getAccountId());
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
-            scopes.addWithdrawal(withdrawals.findOrCreateScope(event.getAccountId(), ALL_INSTRUMENTS), origin, event);
+            int scope = withdrawals.findOrCreateScope(event.getAccountId(), ALL_INSTRUMENTS);
+            scopes.addWithdrawal(scope, origin, event);
+            recordWithdrawal(scope, origin, event);
             sweep.startSweep(event.getAccountId());
         }
     }
@@ -166,10 +195,7 @@ public final class MassCancels {
                 + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
         long localLimit = state.clock().findMaxTimestampAt(limit);
         if (localLimit > limit) {
-            int scope = withdrawals.findOrCreateScope(request.accountId, request.instrumentId);
-            // Only whether the origin is local matters.
-            scopes.coverLocalEvents(scope, Sites.getFirstPeer(state.getLocalSite()), request.requestId, localLimit);
-            sweep.startSweep(request.accountId);
+            coverLocalEvents(request, localLimit);
         }
     }
 

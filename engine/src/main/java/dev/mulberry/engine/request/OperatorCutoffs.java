@@ -59,8 +59,8 @@ public final class OperatorCutoffs {
         if (event.getType() == EventType.POSTED
                 && scopes.mayCoverTimestamp(event.getTimestamp())
                 && state.controls().getRulesVersion() >= FIRST_RULES_VERSION
-                && (scopes.coversLastEvent(event.getAccountId(), origin)
-                        || scopes.coversLastEvent(Withdrawals.ALL_ACCOUNTS, origin))) {
+                && (scopes.coversAccount(event.getAccountId(), origin, event.getTimestamp())
+                        || scopes.coversAccount(Withdrawals.ALL_ACCOUNTS, origin, event.getTimestamp()))) {
             sweep.startSweep(event.getAccountId());
         }
     }

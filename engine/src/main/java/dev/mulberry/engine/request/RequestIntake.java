@@ -339,7 +339,11 @@ public final class RequestIntake {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
             replacements.recordPriority(request);
             lifecycle.getCancels().startCancel(request);
-        } else if (cancelledInAdvance || replacements.isWithdrawn(request)) {
+        } else if (cancelledInAdvance
+                || lifecycle
+                        .getEarlyCancels()
+                        .containsTarget(request.accountId, request.requestId, request.instrumentId)
+                || replacements.isWithdrawn(request)) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().startAmend(request);

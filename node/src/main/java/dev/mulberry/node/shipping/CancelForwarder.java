@@ -4,8 +4,10 @@ import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,12 +22,12 @@ import java.util.concurrent.TimeUnit;
 final class CancelForwarder {
     private static final int SCAN_STEP_ROWS = 256;
 
-    /** A scope has up to eight mass cancels. */
-    private static final int SCAN_STEP_SCOPES = SCAN_STEP_ROWS / 8;
+    /** A scope has up to eight mass cancels of clients, and an unsolicited one. */
+    private static final int SCAN_STEP_SCOPES = SCAN_STEP_ROWS / 9;
 
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A mass cancel must not overtake its account's tombstones, which alone keep its session's earlier requests from starting at the receiver. */
+    /** No copy of a mass cancel may be logged ahead of its account's tombstones: a third site could import it without them. */
     private final Set<Integer> accountIdsWithTombstones = new HashSet<>();
 
     private final Shard shard;
@@ -76,11 +78,23 @@ final class CancelForwarder {
         if (isActive && hasAllCancels && origin != link.getSite()) {
             long acceptanceTimestamp =
                     event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
-            unsentMassCancels.add(new PendingMassCancel(
+            addMassCancel(new PendingMassCancel(
                     event.getAccountId(), event.getRequestId(), event.getInstrumentId(), acceptanceTimestamp));
-            if (unsentMassCancels.size() >= SCAN_STEP_ROWS) {
-                flushCancels();
-            }
+        }
+    }
+
+    void onAccountWithdrawn(int origin, Event event) {
+        if (isActive && origin != link.getSite()) {
+            long cutoff = event.get(EventField.getTimestampField(link.getSite()));
+            addMassCancel(new PendingMassCancel(
+                    event.getAccountId(), MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, cutoff - 1));
+        }
+    }
+
+    private void addMassCancel(PendingMassCancel massCancel) {
+        unsentMassCancels.add(massCancel);
+        if (unsentMassCancels.size() >= SCAN_STEP_ROWS) {
+            flushCancels();
         }
     }
 
@@ -127,7 +141,8 @@ final class CancelForwarder {
             sender.sendEarlyCancels(destination, unsentCancels);
             unsentCancels.clear();
         }
-        unsentMassCancels.removeIf(massCancel -> accountIdsWithTombstones.contains(massCancel.accountId()));
+        unsentMassCancels.replaceAll(massCancel ->
+                massCancel.withFollowsTombstone(accountIdsWithTombstones.contains(massCancel.accountId())));
         if (!unsentMassCancels.isEmpty()) {
             sender.sendEarlyMassCancels(destination, unsentMassCancels);
             unsentMassCancels.clear();

@@ -109,7 +109,11 @@ final class ShippingReader {
                     source,
                     message.senderIncarnation(),
                     new PendingMassCancel(
-                            item.accountId(), item.requestId(), item.instrumentId(), item.acceptanceTimestamp()));
+                            item.accountId(),
+                            item.requestId(),
+                            item.instrumentId(),
+                            item.acceptanceTimestamp(),
+                            item.followsTombstone() != 0));
         }
     }
 

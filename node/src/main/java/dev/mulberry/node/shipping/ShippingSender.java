@@ -138,7 +138,8 @@ final class ShippingSender {
                     .accountId(massCancel.accountId())
                     .instrumentId(massCancel.instrumentId())
                     .requestId(massCancel.requestId())
-                    .acceptanceTimestamp(massCancel.acceptanceTimestamp());
+                    .acceptanceTimestamp(massCancel.acceptanceTimestamp())
+                    .followsTombstone((short) (massCancel.followsTombstone() ? 1 : 0));
         }
         sendOutput(destination, encoder.limit());
     }

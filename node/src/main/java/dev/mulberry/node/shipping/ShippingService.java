@@ -116,15 +116,9 @@ public final class ShippingService implements ShardService {
             if (session != null
                     && isActiveRemote(source, senderIncarnation)
                     && !shard.getNodeContext().isShardImportPaused(shard.getShardId())
-                    && shard.getEngine()
-                            .needsEarlyMassCancel(
-                                    massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId())) {
+                    && shard.getEngine().needsEarlyMassCancel(massCancel)) {
                 earlyCancelCounter.increment();
-                int length = commands.writeEarlyMassCancel(
-                        massCancel.accountId(),
-                        massCancel.requestId(),
-                        massCancel.instrumentId(),
-                        massCancel.acceptanceTimestamp());
+                int length = commands.writeEarlyMassCancel(massCancel);
                 shard.propose(commands.getBuffer(), 0, length);
             }
         }

@@ -70,6 +70,9 @@ final class SiteExporter {
         if (event.getType() == EventType.MASS_CANCELLED && isRequested(origin)) {
             hasCancel = true;
             cancelForwarder.onMassCancelled(origin, event);
+        } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN && isRequested(origin)) {
+            hasCancel = true;
+            cancelForwarder.onAccountWithdrawn(origin, event);
         } else if (event.getType() == EventType.CANCEL_PENDING && isRequested(origin)) {
             hasCancel = true;
             cancelForwarder.onCancelPending(origin, event);

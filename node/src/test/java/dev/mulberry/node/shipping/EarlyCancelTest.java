@@ -14,9 +14,10 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlyCancelTest {
+    private static final long RESTING_ORDER_ID = 999_999;
+    private static final long WITHDRAWN_ORDER_ID = 1_000_000;
     private final ThreeSites sites = new ThreeSites(1, 16);
 
     @Test
@@ -94,29 +95,76 @@ class EarlyCancelTest {
     }
 
     @Test
-    void massCancelDoesNotOvertakeATombstoneOfItsAccount() {
-        assertThat(isTombstoneImportedBeforeTheOrderEnds()).isTrue();
+    void massCancelIsNotLoggedAheadOfATombstoneOfItsAccount() {
+        long backlogEndIndex = cancelAllBehindABacklog();
+
+        sites.waitUntil(() -> sites.hasAppliedLastMassCancel(C));
+
+        assertThat(sites.getEngine(C).getLastIndex(A)).isGreaterThan(backlogEndIndex);
     }
 
     @Test
-    @ExpectedToFail("A tombstone is not sent ahead, so its mass cancel waits for the backlog")
     void massCancelWithATombstoneEndsARemoteOrderAheadOfABacklog() {
-        assertThat(isTombstoneImportedBeforeTheOrderEnds()).isFalse();
+        long backlogEndIndex = cancelAllBehindABacklog();
+
+        sites.waitUntil(() -> !sites.isFillable(C, RESTING_ORDER_ID));
+
+        assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
     }
 
-    private boolean isTombstoneImportedBeforeTheOrderEnds() {
+    @Test
+    void withdrawnRequestDoesNotStartWhileItsTombstoneIsInABacklog() {
+        long backlogEndIndex = cancelAllBehindABacklog();
+        long importedIndex = sites.getEngine(C).getLastIndex(A);
+        sites.waitUntil(() -> sites.getEngine(C).getLastIndex(A) > importedIndex);
+
+        sites.placeRestingOrder(C, WITHDRAWN_ORDER_ID);
+        sites.advanceMillis(5);
+
+        assertThat(sites.isFillable(C, WITHDRAWN_ORDER_ID)).isFalse();
+        assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelOnDisconnectOvertakesABacklogAndSparesAnOrderThatItsSiteDidNotKnow(boolean isAfterTheHeal) {
+        sites.postOffer(A, 900_000_000);
+        long knownOrderId = sites.placeRestingOrder(C);
+        sites.runLoad(500, 1);
+        sites.network.isolateSite(C);
+        long unknownOrderId = sites.placeRestingOrder(C);
+        sites.runLoad(5000, 1);
+        long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
+        if (isAfterTheHeal) {
+            long importedIndex = sites.getEngine(C).getLastIndex(A);
+            sites.network.healLinks();
+            sites.waitUntil(() -> sites.getEngine(C).getLastIndex(A) > importedIndex);
+        }
+
+        sites.cancelOnDisconnect(A);
+        sites.advanceMillis(10);
+        sites.network.healLinks();
+        sites.waitUntil(() -> !sites.isFillable(C, knownOrderId));
+
+        assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
+        sites.waitUntilConverged();
+        assertThat(sites.isFillable(C, unknownOrderId)).isTrue();
+    }
+
+    /** Heals a cut of site c, and returns the last index of site a before its tombstone and its mass cancel. */
+    private long cancelAllBehindABacklog() {
         sites.postOffer(A, 900_000_000);
         sites.runLoad(500, 1);
         sites.network.isolateSite(C);
-        long orderId = sites.placeRestingOrder(C);
+        sites.placeRestingOrder(C, RESTING_ORDER_ID);
         sites.runLoad(5000, 1);
         long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
-        sites.withdrawRequest(A, 1_000_000);
+        sites.withdrawRequest(A, WITHDRAWN_ORDER_ID);
         sites.sendMassCancel(A);
         sites.advanceMillis(100);
+        assertThat(sites.isFillable(C, RESTING_ORDER_ID)).isTrue();
         sites.network.healLinks();
-        sites.waitUntil(() -> !sites.isFillable(C, orderId));
-        return sites.getEngine(C).getLastIndex(A) > backlogEndIndex;
+        return backlogEndIndex;
     }
 
     private void setAllClockOffsets(Duration offset) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Secrets;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -111,10 +113,13 @@ final class ThreeSites implements TimeSource {
     }
 
     long placeRestingOrder(int site) {
-        proposeCommand(
-                site,
-                commands.writeOrder(DEALER, ++lastRequestId, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 250));
+        placeRestingOrder(site, ++lastRequestId);
         return lastRequestId;
+    }
+
+    void placeRestingOrder(int site, long requestId) {
+        proposeCommand(
+                site, commands.writeOrder(DEALER, requestId, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 250));
     }
 
     /** Withdraws {@code targetId} at all sites as a mass cancel does for an unanswered request. */
@@ -125,6 +130,15 @@ final class ThreeSites implements TimeSource {
 
     void sendMassCancel(int site) {
         proposeCommand(site, commands.writeMassCancel(DEALER, ++lastRequestId, INSTRUMENT));
+    }
+
+    /** The mass cancel must be the last request. */
+    boolean hasAppliedLastMassCancel(int site) {
+        return !getEngine(site).needsEarlyMassCancel(DEALER, lastRequestId, INSTRUMENT);
+    }
+
+    void cancelOnDisconnect(int site) {
+        proposeCommand(site, commands.writeMassCancel(DEALER, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS));
     }
 
     void sendBuyOrder(int site, long quantity) {
