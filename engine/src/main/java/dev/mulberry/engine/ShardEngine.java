@@ -208,7 +208,7 @@ public final class ShardEngine {
         return processor.getLifecycle().needsEarlyCancel(accountId, targetRequestId, instrumentId);
     }
 
-    /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account. */
+    /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account, and of its orders at other sites. */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
         processor.getLifecycle().visitLiveInstruments(accountId, consumer);
     }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mass cancel ends its session's unanswered post at a cut-off site, although many cancels are waiting for that site. */
 class WithdrawalLimitTest {
@@ -30,12 +30,18 @@ class WithdrawalLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A withdrawal beyond the memory bound is skipped", withExceptions = AssertionError.class)
-    void otherWithdrawalsLeaveRoomForAWithdrawal() {
+    void withdrawalBeyondTheLimitIsRefusedUntilThereIsRoom() {
         venue.setIsolated(c.site, true);
         for (int index = 1; index <= 2 * MAX_LIVE_ROWS; index++) {
             a.commit(a.commands.writeWithdrawal(TRADER, MASS_CANCEL_ID, INSTRUMENT, index, /* atAllSites= */ true));
         }
+
+        a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
+        assertThat(a.refusals).containsExactly(Reason.OVERLOADED);
+
+        venue.setIsolated(c.site, false);
+        venue.advancePastTimeouts();
+        venue.setIsolated(c.site, true);
 
         assertDelayedPostIsEnded();
     }

@@ -78,8 +78,13 @@ public final class Withdrawals {
 
     /** Returns whether a mass cancel, swept or not, may cover an order that this site accepted at {@code timestamp}. */
     public boolean hasCoveredOrder(int accountId, int instrumentId, long timestamp, long wallNanos) {
-        return searchScopes(accountId, instrumentId, localSite, timestamp, /* onlyIfAcceptedHere= */ false) != NO_ROW
+        return coversTimestamp(accountId, instrumentId, localSite, timestamp)
                 || evictedCutoffs.mayCoverOrder(accountId, instrumentId, timestamp, wallNanos);
+    }
+
+    /** Returns whether a mass cancel, swept or not, covers {@code timestamp} in the log of {@code site}. */
+    public boolean coversTimestamp(int accountId, int instrumentId, int site, long timestamp) {
+        return searchScopes(accountId, instrumentId, site, timestamp, /* onlyIfAcceptedHere= */ false) != NO_ROW;
     }
 
     /** Returns a scope of the posting's account that covers it, or {@code NO_ROW}. */

@@ -106,7 +106,7 @@ public final class Lifecycle {
                 || earlyCancels.needsRow(accountId, targetRequestId, instrumentId);
     }
 
-    /** Passes to {@code consumer} the instrument of each posting and waiting order of the account that no cancel has stopped here. */
+    /** Passes to {@code consumer} the instrument of each posting and waiting order of the account, at any site, that no cancel has stopped here. */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
         postings.getAccountLists().visitRows(accountId, posting -> {
             if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {
@@ -114,6 +114,7 @@ public final class Lifecycle {
             }
         });
         orders.getAccountLists().visitRows(accountId, row -> consumer.accept(orders.getInstrumentId(row)));
+        remoteOrders.visitUncoveredInstruments(accountId, consumer);
     }
 
     /** Acts on another site's cancel before its event arrives. */

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.protocol.Reason;
+import java.util.function.IntConsumer;
 
 /**
  * The unfinished orders of the other sites, as their events describe them. Only its own site can fill or end an
@@ -114,6 +115,23 @@ final class RemoteOrders extends RequestRows {
             }
             case ORDER_CANCELLED -> removeOrder(findOrder(origin, event, event.getTargetRequestId()));
             default -> {}
+        }
+    }
+
+    /** Passes to {@code consumer} the instrument of each order of the account, unless a mass cancel covers all imports of its site. It scans all rows. */
+    void visitUncoveredInstruments(int accountId, IntConsumer consumer) {
+        for (int row = NO_ROW + 1; row <= getLastRow(); row++) {
+            if (isLive(row) && getAccountId(row) == accountId) {
+                int origin = table.getInt(row, ORIGIN);
+                if (!state.withdrawals()
+                        .coversTimestamp(
+                                accountId,
+                                getInstrumentId(row),
+                                origin,
+                                state.logs().getLastTimestamp(origin))) {
+                    consumer.accept(getInstrumentId(row));
+                }
+            }
         }
     }
 

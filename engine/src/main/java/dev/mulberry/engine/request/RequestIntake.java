@@ -237,15 +237,22 @@ public final class RequestIntake {
                 state.requests().getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
         int rowCount =
                 state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
-        // Cancels of unknown targets are refused at maxLiveRows, but nothing can refuse a withdrawal.
-        long maxRowCount = (state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION ? 2L : 1L)
-                * state.settings().maxLiveRows();
-        boolean mayBeElsewhere = atAllSites
-                && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED)
-                && rowCount < maxRowCount;
+        // Cancels of unknown targets are refused at maxLiveRows, which leaves room for withdrawals.
+        boolean hasReserve = state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION;
+        long maxRowCount = (hasReserve ? 2L : 1L) * state.settings().maxLiveRows();
+        boolean mayBeElsewhere =
+                atAllSites && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED);
+        boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
+            if (hasReserve) {
+                // A local tombstone would make the retry look like a repeat.
+                refuseRequest(Reason.OVERLOADED);
+                return;
+            }
+            mayBeElsewhere = false;
+        }
         state.requests().addTombstone(request.accountId, request.targetRequestId, request.instrumentId);
-        if (!mayBeElsewhere
-                && !lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId)) {
+        if (!mayBeElsewhere && !stopsTarget) {
             return;
         }
         if (log.canAppend()) {

@@ -201,18 +201,19 @@ final class GatewayContext {
 
     void rejectCommand(PendingCommand command, Rejection rejection, EarlierCopy earlierCopy) {
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
-        if (massCancel == null || !massCancel.refused) {
-            boolean mayRunInOtherShards = massCancel != null
-                    && command.instrumentId == Protocol.ALL_INSTRUMENTS
+        if (massCancel == null || !(massCancel.refused || massCancel.awaitsRequest)) {
+            boolean mayRunInPart = massCancel != null
+                    && (command.instrumentId == Protocol.ALL_INSTRUMENTS
+                            || command.withdrawnRequestId != PendingCommand.NO_TARGET)
                     && Protocol.isTransient(rejection.getReason());
             rejectRequest(
                     command.getSession(),
                     command.requestId,
-                    mayRunInOtherShards
+                    mayRunInPart
                             ? new Rejection(
                                     Reason.OUTCOME_UNKNOWN,
-                                    "one shard refused the mass cancel as " + rejection.getReason()
-                                            + ", and the others may have run it")
+                                    "one shard refused a part of the mass cancel as " + rejection.getReason()
+                                            + ", and the rest may have run")
                             : rejection,
                     earlierCopy);
         }

@@ -18,6 +18,9 @@ final class PendingCommand {
         int remainingShardCount;
         boolean refused;
 
+        /** Whether only its withdrawals have arrived. It gets no answer meanwhile. */
+        boolean awaitsRequest;
+
         /** Whether the client may be resending a mass cancel that it has had no answer to, or has marked this copy as a repeat. */
         boolean mayBeResend;
 

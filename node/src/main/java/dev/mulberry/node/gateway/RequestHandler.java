@@ -41,6 +41,9 @@ final class RequestHandler {
             new Rejection(Reason.OVERLOADED, "the session is still replaying earlier reports of this shard");
     private static final Rejection INPUT_BACKLOG =
             new Rejection(Reason.OVERLOADED, "the session sends faster than its gateway reads");
+    private static final Rejection WITHDRAWAL_REFUSED = new Rejection(
+            Reason.OUTCOME_UNKNOWN, "a WithdrawRequest of the mass cancel was refused, and the rest may have run");
+
     private static final Rejection RATE_LIMIT =
             new Rejection(Reason.RATE_LIMIT, "the account has exceeded its limit of requests per second");
 
@@ -184,6 +187,9 @@ final class RequestHandler {
         boolean afterReconnection = massCancels.isAfterReconnection(session.getLastReceiveNanos());
         PendingCommand.MassCancelProgress progress =
                 massCancels.startCopy(requestId, shardCount, ageMillis != 0 || (afterReconnection && !isFirstCopy));
+        if (progress.refused) {
+            context.rejectRequest(session, requestId, WITHDRAWAL_REFUSED);
+        }
         massCancels.recordMassCancel(
                 requestId,
                 instrumentId,
@@ -211,10 +217,16 @@ final class RequestHandler {
     void onWithdrawRequest(Session session, Frame frame) {
         WithdrawRequestDecoder request = frame.decode(new WithdrawRequestDecoder());
         cursor.setAll(_ -> LogPosition.START);
-        Rejection rejection = selectFirst(
-                AdmissionControl.checkCancel(context.getCommandPool(), session),
-                RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()));
-        if (validateRequest(session, request.massCancelId(), rejection)) {
+        if (!validateRequest(
+                session,
+                request.massCancelId(),
+                RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()))) {
+            return;
+        }
+        PendingCommand.MassCancelProgress progress = session.getMassCancels().prepareCopy(request.massCancelId());
+        if (AdmissionControl.checkCancel(context.getCommandPool(), session) != null) {
+            progress.refused = true;
+        } else {
             submitWithdrawal(
                     session,
                     request.massCancelId(),

@@ -30,6 +30,9 @@ final class SessionMassCancels {
     /** The latest copy of each mass cancel that has had no final answer on this connection. */
     private final LinkedHashMap<Long, MassCancelProgress> unansweredById = new LinkedHashMap<>();
 
+    /** The copies of which only withdrawals have arrived. */
+    private final LinkedHashMap<Long, MassCancelProgress> preparedById = new LinkedHashMap<>();
+
     private long highestMassCancelId;
     private long reconnectionEndNanos = Long.MIN_VALUE;
 
@@ -48,10 +51,27 @@ final class SessionMassCancels {
         return nowNanos < reconnectionEndNanos;
     }
 
+    /** Returns the progress of the next copy of {@code massCancelId}, whose withdrawals precede it. That copy counts as one command. */
+    MassCancelProgress prepareCopy(long massCancelId) {
+        MassCancelProgress progress = preparedById.get(massCancelId);
+        if (progress == null) {
+            progress = new MassCancelProgress();
+            progress.awaitsRequest = true;
+            progress.remainingShardCount = 1;
+            preparedById.put(massCancelId, progress);
+            if (preparedById.size() > MAX_SCOPE_COUNT) {
+                preparedById.pollFirstEntry();
+            }
+        }
+        return progress;
+    }
+
     /** Returns the progress of a new copy of {@code massCancelId}, which goes to {@code shardCount} shards. */
     MassCancelProgress startCopy(long massCancelId, int shardCount, boolean mayBeResend) {
-        MassCancelProgress progress = new MassCancelProgress();
-        progress.remainingShardCount = shardCount;
+        MassCancelProgress progress = prepareCopy(massCancelId);
+        preparedById.remove(massCancelId);
+        progress.awaitsRequest = false;
+        progress.remainingShardCount += shardCount - 1;
         progress.effectiveShardCount = shardCount;
         progress.mayBeResend = unansweredById.put(massCancelId, progress) != null || mayBeResend;
         if (unansweredById.size() > MAX_SCOPE_COUNT) {
@@ -62,7 +82,7 @@ final class SessionMassCancels {
 
     /** Returns the progress for a withdrawal on behalf of {@code massCancelId}. A copy that is still unanswered then waits for it. */
     MassCancelProgress addWithdrawal(long massCancelId) {
-        MassCancelProgress progress = unansweredById.get(massCancelId);
+        MassCancelProgress progress = preparedById.getOrDefault(massCancelId, unansweredById.get(massCancelId));
         if (progress == null) {
             return MassCancelProgress.createUnanswered();
         }

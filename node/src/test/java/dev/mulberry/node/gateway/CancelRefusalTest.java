@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
+import java.util.Collections;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,90 @@ class CancelRefusalTest extends VenueFixture {
         cancelAllBeyondTheDiskAllowance();
 
         assertThat(dealer.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+    void massCancelIsNotAcceptedUntilItsWithdrawalIs(int pauseMillis) {
+        exhaustDiskAllowance();
+        dealer.reasons.clear();
+        long acceptanceCount = countAcceptances(dealer);
+
+        dealer.sendTogether(() -> {
+            withdrawAtAllSites();
+            if (pauseMillis == 0) {
+                sendMassCancel(dealer, 6000, 0);
+            }
+        });
+        if (pauseMillis > 0) {
+            venue.runMillis(pauseMillis);
+            sendMassCancel(dealer, 6000, 0);
+        }
+        venue.runMillis(50);
+
+        assertThat(dealer.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
+        assertThat(countAcceptances(dealer)).isEqualTo(acceptanceCount);
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+
+        leader.getNodeContext().setDiskNearlyFull(false);
+        withdrawAtAllSites();
+        dealer.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(6000).instrumentId(0).ageMillis(-1));
+        venue.runMillis(50);
+
+        assertThat(countAcceptances(dealer)).isEqualTo(acceptanceCount + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, -1})
+    void massCancelOfAnOrderAtAnotherSiteExceedsTheDiskAllowance(int instrumentId) {
+        placeRemoteOrderBeyondTheDiskAllowance();
+
+        sendMassCancel(trader, 6000, instrumentId);
+        venue.runMillis(500);
+
+        assertThat(trader.reasons).isEmpty();
+        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getWaitingOrderCount())
+                .isZero();
+    }
+
+    @Test
+    void orderAtAStalledSiteExemptsOnlyItsFirstMassCancel() {
+        placeRemoteOrderBeyondTheDiskAllowance();
+        venue.getLeader(FakeVenue.SITE_B, 0).committing = false;
+
+        sendMassCancel(trader, 6000, 2);
+        venue.runMillis(500);
+        sendMassCancel(trader, 6001, 2);
+        venue.runMillis(500);
+
+        assertThat(trader.reasons).containsExactly(Reason.DISK_FULL);
+    }
+
+    private void placeRemoteOrderBeyondTheDiskAllowance() {
+        leader.getNodeContext().setDiskNearlyFull(true);
+        trader.sendTogether(
+                () -> LongStream.range(10, 10 + 4096).forEach(requestId -> sendMassCancel(trader, requestId, 2)));
+        venue.runMillis(3000);
+        venue.connect("b1", "trader-1")
+                .sendOrder(5000, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
+        venue.runMillis(500);
+        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getWaitingOrderCount())
+                .isOne();
+    }
+
+    private void withdrawAtAllSites() {
+        dealer.sendMessage(
+                new WithdrawRequestEncoder(),
+                request -> request.massCancelId(6000)
+                        .instrumentId(0)
+                        .targetRequestId(5999)
+                        .atAllSites(Protocol.encodeBoolean(true)));
+    }
+
+    private static long countAcceptances(FakeClient client) {
+        return Collections.frequency(client.getTemplateIds(), MassCancelAcceptedDecoder.TEMPLATE_ID);
     }
 
     private void cancelAllBeyondTheDiskAllowance() {
