@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.codec.CommandCallDecoder;
-import dev.mulberry.node.control.codec.CommandResultEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
@@ -50,13 +49,11 @@ final class CommandServer {
     private final LinkedHashMap<Long, RunningCall> finishedCallsById = new LinkedHashMap<>();
 
     private final int nodeId;
-    private final ControlSender sender;
     private final OperatorRelay relay;
     private final ToIntFunction<Scope> leaderFinder;
 
     CommandServer(LoopContext loop, OperatorRelay relay, ToIntFunction<Scope> leaderFinder) {
         this.nodeId = Address.getNodeId(loop.getAddress());
-        this.sender = new ControlSender(loop);
         this.relay = relay;
         this.leaderFinder = leaderFinder;
     }
@@ -78,13 +75,16 @@ final class CommandServer {
             return;
         }
         if (finished != null) {
-            sendOutcome(finished);
+            // The repeat may have come by another route, because the first one loses the result.
+            sendOutcome(new RunningCall(callId, source, finished.scope(), finished.json()));
         } else if (registration == null) {
             sendFailure(
                     source,
                     callId,
                     new CommandException(
                             Reason.UNKNOWN_COMMAND, "'" + name + "' is not one of " + registrationsByName.keySet()));
+        } else if (isProxyRequest(source, registration.scope())) {
+            relay.forwardCall(callId, source, leaderFinder.applyAsInt(Scope.WRITER), invocation);
         } else if (runningCallsById.size() >= MAX_RUNNING_COUNT) {
             sendFailure(
                     source,
@@ -113,11 +113,27 @@ final class CommandServer {
         }
     }
 
+    /** Returns whether a control loop of this site calls the writer of reference data at another site. */
+    private boolean isProxyRequest(int source, Scope scope) {
+        int localSite = NodeId.getSite(nodeId);
+        if (scope != Scope.WRITER
+                || Address.getRole(source) != LoopRole.CONTROL
+                || Address.getSite(source) != localSite) {
+            return false;
+        }
+        int leaderId = leaderFinder.applyAsInt(scope);
+        return leaderId != NodeId.NONE && NodeId.getSite(leaderId) != localSite;
+    }
+
     private CompletableFuture<byte[]> startCall(int source, Registration registration, Invocation invocation) {
         Scope scope = registration.scope();
         if (scope != Scope.NODE) {
             if (Address.getRole(source) != LoopRole.CONTROL) {
-                return relay.callCommand(() -> leaderFinder.applyAsInt(scope), invocation, FORWARD_TIMEOUT);
+                return relay.callCommand(
+                        () -> leaderFinder.applyAsInt(scope),
+                        invocation,
+                        FORWARD_TIMEOUT,
+                        /* mayUseProxy= */ scope == Scope.WRITER);
             }
             if (leaderFinder.applyAsInt(scope) != nodeId) {
                 return CompletableFuture.failedFuture(new CancellationException());
@@ -147,7 +163,7 @@ final class CommandServer {
                 .orElse(null);
         switch (failure) {
             case null ->
-                sendResult(
+                relay.sendResult(
                         call.source(), call.callId(), Reason.NONE, call.json().join());
             case CommandException refusal -> sendFailure(call.source(), call.callId(), refusal);
             case CancellationException _ -> {
@@ -159,15 +175,7 @@ final class CommandServer {
     }
 
     private void sendFailure(int destination, long callId, CommandException failure) {
-        sendResult(destination, callId, failure.getReason(), failure.getDetail().getBytes(UTF_8));
-    }
-
-    private void sendResult(int destination, long callId, Reason reason, byte[] body) {
-        sender.sendMessage(
-                destination,
-                sender.beginMessage(new CommandResultEncoder())
-                        .callId(callId)
-                        .reason(reason.value())
-                        .putBody(body, 0, body.length));
+        relay.sendResult(
+                destination, callId, failure.getReason(), failure.getDetail().getBytes(UTF_8));
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.node.control.codec.CommandCallEncoder;
 import dev.mulberry.node.control.codec.CommandResultDecoder;
+import dev.mulberry.node.control.codec.CommandResultEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopService;
@@ -20,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 
-/** Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. */
+/**
+ * Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. A call for another site
+ * can also pass through a <em>proxy</em>, another node of the caller's site. It keeps its id, so its target runs it once.
+ */
 public final class OperatorRelay implements LoopService {
     /** Receives exactly one of the two results. */
     public interface Callback {
@@ -39,10 +43,14 @@ public final class OperatorRelay implements LoopService {
         final IntSupplier target;
         final Invocation invocation;
         final long expiryNanos;
+        final boolean mayUseProxy;
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
         long nextSendNanos;
+        int attemptCount;
+        int lastProxyId = NodeId.NONE;
 
-        Call(IntSupplier target, Invocation invocation, long expiryNanos) {
+        Call(IntSupplier target, Invocation invocation, long expiryNanos, boolean mayUseProxy) {
+            this.mayUseProxy = mayUseProxy;
             this.target = target;
             this.invocation = invocation;
             this.expiryNanos = expiryNanos;
@@ -53,6 +61,7 @@ public final class OperatorRelay implements LoopService {
     private final LoopContext loop;
     private final ControlSender sender;
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, Integer> callerAddressesByForwardedCallId = new LinkedHashMap<>();
 
     public OperatorRelay(NodeContext node, LoopContext loop) {
         this.node = node;
@@ -75,6 +84,12 @@ public final class OperatorRelay implements LoopService {
 
     /** Calls the node that {@code target} names at each attempt. The future fails only with a {@link CommandException}. */
     CompletableFuture<byte[]> callCommand(IntSupplier target, Invocation invocation, Duration timeout) {
+        return callCommand(target, invocation, timeout, /* mayUseProxy= */ false);
+    }
+
+    /** With {@code mayUseProxy}, every second attempt to reach another site goes through a proxy. */
+    CompletableFuture<byte[]> callCommand(
+            IntSupplier target, Invocation invocation, Duration timeout, boolean mayUseProxy) {
         if (invocation.body().length > Protocol.MAX_OPERATOR_BODY_BYTES
                 || invocation.command().length() > CommandServer.MAX_NAME_LENGTH) {
             return CompletableFuture.failedFuture(
@@ -85,10 +100,20 @@ public final class OperatorRelay implements LoopService {
             return CompletableFuture.failedFuture(
                     new CommandException(Reason.OVERLOADED, MAX_CALL_COUNT + " commands are unanswered"));
         }
-        Call call = new Call(target, invocation, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos());
+        Call call =
+                new Call(target, invocation, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos(), mayUseProxy);
         callsById.put(loop.getRandom().nextLong(), call);
         loop.wake();
         return call.result;
+    }
+
+    /** Passes one attempt of the call of {@code callerAddress} to {@code nodeId}, and later its result back. Only the caller repeats it. */
+    void forwardCall(long callId, int callerAddress, int nodeId, Invocation invocation) {
+        callerAddressesByForwardedCallId.put(callId, callerAddress);
+        if (callerAddressesByForwardedCallId.size() > MAX_CALL_COUNT) {
+            callerAddressesByForwardedCallId.pollFirstEntry();
+        }
+        sendCall(callId, nodeId, invocation);
     }
 
     @Override
@@ -107,12 +132,25 @@ public final class OperatorRelay implements LoopService {
     void onResult(CommandResultDecoder result) {
         byte[] body = ControlMessage.copyField(result::wrapBody);
         Reason reason = Reason.get(result.reason());
+        Integer callerAddress = callerAddressesByForwardedCallId.remove(result.callId());
+        if (callerAddress != null) {
+            sendResult(callerAddress, result.callId(), reason, body);
+        }
         Call call = callsById.remove(result.callId());
         if (call != null && reason == Reason.NONE) {
             call.result.complete(body);
         } else if (call != null) {
             call.result.completeExceptionally(new CommandException(reason, new String(body, UTF_8)));
         }
+    }
+
+    void sendResult(int destination, long callId, Reason reason, byte[] body) {
+        sender.sendMessage(
+                destination,
+                sender.beginMessage(new CommandResultEncoder())
+                        .callId(callId)
+                        .reason(reason.value())
+                        .putBody(body, 0, body.length));
     }
 
     @Override
@@ -131,29 +169,46 @@ public final class OperatorRelay implements LoopService {
             }
             if (nowNanos >= call.nextSendNanos) {
                 call.nextSendNanos = nowNanos + RESEND_INTERVAL_NANOS;
-                sendCall(entry.getKey(), call);
+                sendCall(entry.getKey(), selectNextNode(call), call.invocation);
             }
             deadlineNanos = Math.min(deadlineNanos, Math.min(call.nextSendNanos, call.expiryNanos));
         }
         return deadlineNanos;
     }
 
-    private void sendCall(long callId, Call call) {
-        int nodeId = call.target.getAsInt();
+    private int selectNextNode(Call call) {
+        int targetId = call.target.getAsInt();
+        boolean isRemote =
+                targetId == NodeId.NONE ? node.isMissingSiteLinks() : NodeId.getSite(targetId) != node.getSite();
+        if (!call.mayUseProxy || !isRemote || ++call.attemptCount % 2 == 1) {
+            return targetId;
+        }
+        List<Integer> peerIds = node.getTopology().getNodeIds(node.getSite()).stream()
+                .filter(nodeId -> nodeId != node.getNodeId())
+                .toList();
+        if (peerIds.isEmpty()) {
+            return targetId;
+        }
+        call.lastProxyId = peerIds.get(call.attemptCount / 2 % peerIds.size());
+        return call.lastProxyId;
+    }
+
+    private void sendCall(long callId, int nodeId, Invocation invocation) {
         if (nodeId != NodeId.NONE) {
             sender.sendMessage(
                     Address.ofControl(nodeId),
                     sender.beginMessage(new CommandCallEncoder())
                             .callId(callId)
-                            .commandId(call.invocation.commandId())
-                            .operatorId(call.invocation.operatorId())
-                            .commandName(call.invocation.command())
-                            .putBody(call.invocation.body(), 0, call.invocation.body().length));
+                            .commandId(invocation.commandId())
+                            .operatorId(invocation.operatorId())
+                            .commandName(invocation.command())
+                            .putBody(invocation.body(), 0, invocation.body().length));
         }
     }
 
     private static CommandException describeTimeout(Call call) {
-        int nodeId = call.target.getAsInt();
+        int targetId = call.target.getAsInt();
+        int nodeId = targetId == NodeId.NONE ? call.lastProxyId : targetId;
         return nodeId == NodeId.NONE
                 ? new CommandException(
                         Reason.UNAVAILABLE,

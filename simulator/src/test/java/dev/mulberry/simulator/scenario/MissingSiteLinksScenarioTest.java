@@ -13,7 +13,6 @@ import dev.mulberry.simulator.runtime.SessionDriver;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operator commands at site b, whose spare node b4 alone has no link to site a, the writer of reference data. */
 class MissingSiteLinksScenarioTest extends Scenario {
@@ -27,8 +26,27 @@ class MissingSiteLinksScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("b4 forwards the command directly to site a, and answers OUTCOME_UNKNOWN after 16 s")
     void everyNodeForwardsAnInstrumentLoadToTheWriter() {
+        loadInstrumentsAtEveryNode();
+    }
+
+    @Test
+    void nodeThatHasNeverHeardTheWriterForwardsAnInstrumentLoad() {
+        getNode("b4").kill();
+        getNode("b4").start();
+        runForMillis(12_000);
+
+        loadInstrumentsAtEveryNode();
+    }
+
+    @Test
+    void resultReturnsThroughAnotherNodeIfOnlyThatDirectionIsCut() {
+        dropMessages(Links.oneWay("a", "b3"));
+
+        loadInstrumentsAtEveryNode();
+    }
+
+    private void loadInstrumentsAtEveryNode() {
         // Consecutive sessions log on at consecutive nodes.
         for (int index = 0; index < NODE_COUNT; index++) {
             SessionDriver operator = new SessionDriver(
