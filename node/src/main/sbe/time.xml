@@ -8,6 +8,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
+    <type name="SiteNodeCounts" primitiveType="int16" length="3"/>
   </types>
 
   <sbe:message name="Probe" id="1">
@@ -26,6 +27,6 @@
   </sbe:message>
 
   <sbe:message name="ReachedSites" id="3" sinceVersion="2" description="From a node that is fit to lead to the others of its site">
-    <field name="siteMask" id="1" type="int32" description="A bit for each other site that answers the sender's probes"/>
+    <field name="nodeCounts" id="1" type="SiteNodeCounts" description="For each other site, the nodes that answer the sender's probes"/>
   </sbe:message>
 </sbe:messageSchema>

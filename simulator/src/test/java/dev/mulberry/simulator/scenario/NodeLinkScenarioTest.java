@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,21 @@ class NodeLinkScenarioTest extends Scenario {
         runCommand("a", "resume", "");
         postOffer(connectDealer("a"), 300);
         assertThat(buy(connectTrader("b"), 10)).isEqualTo(10);
+    }
+
+    @Test
+    void leadersWithoutALinkOrARelayHandOver() {
+        SimulatedClient dealer = connectDealer("a");
+        var posting = postOffer(dealer, 300);
+        dropMessages(Links.around("c"));
+        dropMessages(Links.between(
+                NodeId.formatName(awaitLeader("a").getId()),
+                NodeId.formatName(awaitLeader("b").getId())));
+
+        simulation.awaitAnswer(dealer.cancel(posting));
+        runForMillis(9000);
+
+        assertThat(buyLocally(connectTrader("b"), 10)).isZero();
     }
 
     @Test
