@@ -182,16 +182,20 @@ final class OriginSubscription {
     }
 
     /**
-     * The third site imports a backlog in step with this one, so a slow link would delay both. The relay is preferred once it has
-     * stayed ahead for a while, and until the backlog ends or the relay has stayed idle for as long.
+     * The third site imports a backlog in step with this one, so a slow link would delay both. A backlog that forms without a cut,
+     * although the window is open, shows a saturated link. In both cases the relay is preferred once it has stayed ahead for a while, and until the
+     * backlog ends or the relay has stayed idle for as long.
      */
     private void compareSources(boolean hasProgressed, long nowNanos) {
         SiteLink direct = links.getLink(origin);
         LogProgress relayCopy = getRelayProgress();
-        boolean isRelayWaiting = relayCopy.committedIndex() > queue.getReceivedIndex()
-                && LogProgress.isBacklog(
-                        relayCopy.committedTimestamp(),
-                        direct.getView(origin).log().committedTimestamp());
+        boolean hasRelayBacklog = LogProgress.isBacklog(
+                relayCopy.committedTimestamp(), direct.getView(origin).log().committedTimestamp());
+        boolean isDirectSaturated =
+                direct.getView(shard.getNodeContext().getSite()).reachable()
+                        && getLimitIndex() - queue.getReceivedIndex() > windowEvents / 2;
+        boolean isRelayWaiting =
+                relayCopy.committedIndex() > queue.getReceivedIndex() && (hasRelayBacklog || isDirectSaturated);
         boolean hasDirectBacklog = isBehind(direct.getView(origin).log());
         boolean isSourceLagging = isDirectSlow ? !hasProgressed : isRelayWaiting;
         if (!hasDirectBacklog || !isSourceLagging) {

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Sends one origin log to one other site, as far as that site's latest request allows. Recent events come from the
- * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk connection.
+ * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk connection,
+ * and so do recent events beyond the {@link LiveWindow}.
  * A replacement site needs the log from its first event, so it is served from the archive as well.
  *
  * <p>The receiver cannot tell a lost page from one that waits on a slow link. So when it restarts a backlog, only a <em>probe</em> of one
@@ -24,12 +25,16 @@ final class OutboundStream {
     /** Shorter than the time after which the receiver restarts a silent stream. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /** The least {@link LiveWindow} of all shards together: half a second at 1 Mbit/s. */
+    private static final int MIN_LIVE_BYTES = 64 << 10;
+
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
     private final int origin;
     private final int maxBatchBytes;
     private final int maxPageBytes;
+    private final LiveWindow liveWindow;
     private final HistoryEvent event = new HistoryEvent();
     private final LongAdder historyReadCounter;
     private final LongAdder failedReadCounter;
@@ -58,11 +63,14 @@ final class OutboundStream {
         NodeContext node = shard.getNodeContext();
         maxBatchBytes = node.getSettings().scaleSize(32 << 10, 256);
         maxPageBytes = node.getSettings().scaleSize(256 << 10, 2048);
+        liveWindow = new LiveWindow(
+                node.getSettings().scaleSize(MIN_LIVE_BYTES / node.getTopology().getShardCount(), 1024));
         historyReadCounter = node.getCounters().getCounter("shipping_history_reads");
         failedReadCounter = node.getCounters().getCounter("shipping_failed_history_reads");
     }
 
     void applyRequest(LogProgress request, boolean isNewSession) {
+        liveWindow.acknowledgeBatches(request.receivedIndex());
         long firstMissingIndex = Math.max(1, request.receivedIndex() + 1);
         boolean isRestart = isNewSession || request.streamId() != streamId;
         if (isNewSession) {
@@ -166,15 +174,21 @@ final class OutboundStream {
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         boolean isBacklog =
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
-        int sentCount = sender.sendBatch(isBacklog ? Address.toBulk(destination) : destination, isUrgent);
+        long nowNanos = getNowNanos();
+        boolean isProbe = probeIndex != 0;
+        boolean isBulk = isBacklog || isProbe || !liveWindow.hasCapacity(sender.getBatchBytes(), nowNanos);
+        int sentCount = sender.sendBatch(isBulk ? Address.toBulk(destination) : destination, isUrgent);
+        if (sentCount > 0 && !isProbe) {
+            liveWindow.addBatch(nextIndex, nextIndex + sentCount - 1, sender.getBatchBytes(), nowNanos);
+        }
         nextIndex += sentCount;
-        if (isBacklog) {
+        if (isBulk) {
             lastBulkIndex = Math.max(lastBulkIndex, nextIndex - 1);
         }
         long pauseNanos = isBacklog
                 ? computePauseNanos(Math.min(lastTimestamp - firstTimestamp, sentCount * ImportPacer.MAX_GAP_NANOS))
                 : 0;
-        pausedUntilNanos = pauseNanos > 0 ? getNowNanos() - readNanos + pauseNanos : 0;
+        pausedUntilNanos = pauseNanos > 0 ? nowNanos - readNanos + pauseNanos : 0;
         if (sentCount == 0) {
             suspendSending();
         }

@@ -93,7 +93,7 @@ final class PeerTransport implements Transport {
         }
     }
 
-    /** Keeps open the links that a failover starts to use, so that it waits for no handshake. */
+    /** Keeps open the links that a failover or a burst of events starts to use, so that it waits for no handshake. */
     private void connectInAdvance(int nodeId) {
         boolean sameSite = NodeId.getSite(nodeId) == Address.getSite(thread.getAddress());
         boolean fromShardLoop = Address.getRole(thread.getAddress()) == LoopRole.SHARD;
@@ -101,6 +101,9 @@ final class PeerTransport implements Transport {
             boolean toShardLoop = Address.getRole(loopAddress) == LoopRole.SHARD;
             if (sameSite ? (fromShardLoop || toShardLoop) : (fromShardLoop && toShardLoop)) {
                 getLink(loopAddress).ensureConnection();
+                if (!sameSite) {
+                    getLink(Address.toBulk(loopAddress)).ensureConnection();
+                }
             }
         }
     }

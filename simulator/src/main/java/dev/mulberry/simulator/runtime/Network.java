@@ -50,6 +50,18 @@ public final class Network {
         return addRule(selector, message -> transmitInOrder(message, delay.toNanos()));
     }
 
+    /** Transmits the selected messages of each connection one after another, at {@code bytesPerSecond}. */
+    public Fault limitBandwidth(Predicate<Message> selector, long bytesPerSecond) {
+        Long2LongHashMap idleFromNanosByConnection = new Long2LongHashMap(0);
+        return addRule(selector, message -> {
+            long connection = getConnectionKey(message);
+            long idleFromNanos = Math.max(scheduler.getNowNanos(), idleFromNanosByConnection.get(connection))
+                    + TimeUnit.SECONDS.toNanos(message.bytes().capacity()) / bytesPerSecond;
+            idleFromNanosByConnection.put(connection, idleFromNanos);
+            transmitInOrder(message, idleFromNanos - scheduler.getNowNanos());
+        });
+    }
+
     /** Keeps the selected messages until the fault's own heal, and then delivers them even to a restarted node. */
     public Fault holdMessages(Predicate<Message> selector) {
         List<Runnable> held = new ArrayList<>();
@@ -132,13 +144,17 @@ public final class Network {
         if (receiver == null) {
             return false;
         }
-        int receivingEnd = 2 * message.getDestinationNodeId() + (Address.isBulk(message.destination()) ? 1 : 0);
-        long connection = Hashing.compoundKey(message.source(), receivingEnd);
+        long connection = getConnectionKey(message);
         long arrivalNanos =
                 Math.max(drawArrivalTime(message) + extraDelayNanos, lastArrivalNanosByConnection.get(connection));
         lastArrivalNanosByConnection.put(connection, arrivalNanos);
         scheduler.scheduleAt(arrivalNanos, () -> receiver.deliverFromPeer(message));
         return true;
+    }
+
+    private static long getConnectionKey(Message message) {
+        int receivingEnd = 2 * message.getDestinationNodeId() + (Address.isBulk(message.destination()) ? 1 : 0);
+        return Hashing.compoundKey(message.source(), receivingEnd);
     }
 
     private Runnable createLateDelivery(Message message) {
