@@ -24,3 +24,16 @@ is taken while the gateway runs. A drop copy could not send one.
 
 **Cost.** After an ordinary restart, some first reports carry PossResend, and a resent order waits for one history query. If another session of
 the account has traded that instrument around the restart, that order is refused. A backup still lacks the later ClOrdIDs and postings.
+
+## A directory without the session
+
+A reviewer (a model) suspected that an empty directory, or a backup from before a session's first logon, still placed a resent order twice. A test confirmed it.
+
+**Cause.** A new session counted as certain, and its search began at its first logon.
+
+**Fix.** For 7 days after the start that first saw the session, a resend with an unknown id also reads the account's oldest retained order on its instrument.
+If that may precede the first logon, the resend is refused as `OUTCOME_UNKNOWN`. Reports need no PossResend, because a new session's stream starts at the present.
+
+**Test.** `RestoredDirectoryTest.aDirectoryWithoutTheSessionPlacesAResentOrderOnlyIfItCannotHaveRun`.
+
+**Cost.** One more history query. An account that is new to the gateway gets that refusal for resends on the instruments that it has traded before.

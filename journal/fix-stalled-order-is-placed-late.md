@@ -13,3 +13,8 @@ causes a TestRequest, whose answer bounds the offset from the other side.
 **Test.** `BlockedSessionTest.theWaitInTheSocketCountsTowardTheAgeOfAnOrder` and `aStepOfAClockAgesOrdersOnlyUntilATestRequestIsAnswered`.
 
 **Cost.** After a step of over 30 s, orders are refused for one round trip.
+
+## An unanswered TestRequest
+
+A reviewer (a model) saw that the TestRequest was never repeated. A client that discarded it during a gap of its own had all orders refused until its next logon.
+The first delayed message after 10 s now causes another (`BlockedSessionTest.anUnansweredTestRequestAfterAStepOfAClockIsRepeated`). That costs nothing.

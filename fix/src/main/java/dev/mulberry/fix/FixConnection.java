@@ -253,6 +253,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
         state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
+        if (state.messages().isNewSession()) {
+            state.restoreGuard().recordFirstLogon(context.startMillis());
+        }
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
         InstrumentDirectory directory = context.client().getInstrumentDirectory();

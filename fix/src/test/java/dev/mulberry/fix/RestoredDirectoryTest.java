@@ -79,6 +79,30 @@ class RestoredDirectoryTest {
         }
     }
 
+    @Test
+    void aDirectoryWithoutTheSessionPlacesAResentOrderOnlyIfItCannotHaveRun(@TempDir Path directory) throws Exception {
+        try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
+            String placedOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
+            String lostOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
+            String account = venue.addAccount(AccountRole.TRADER);
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient trader = logOnWithReset(venue, gateway, account)) {
+                trader.sendRequest("D", "11=placed|" + placedOrder);
+                trader.expectMessage("150=0");
+            }
+
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                    FixClient trader = logOnWithReset(venue, gateway, account)) {
+                trader.sendRequest("D", "97=Y|11=placed|" + placedOrder);
+                assertThat(trader.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+                trader.sendRequest("D", "11=new|" + lostOrder);
+                trader.expectMessage("150=0");
+                trader.sendRequest("D", "97=Y|11=lost|" + lostOrder);
+                assertThat(trader.expectMessage("150=0")).doesNotContain("|97=Y|");
+            }
+        }
+    }
+
     private static FixClient logOnWithReset(FixVenue venue, FixGateway gateway, String account) throws Exception {
         FixClient client = new FixClient(account, "")
                 .logOn(venue.openSocketToPort(gateway.getListenAddress().getPort()), PASSWORD_FIELD + "|141=Y");

@@ -139,6 +139,10 @@ public final class InboundMessage extends InboundFields {
         lookupAbandoned = true;
     }
 
+    public boolean isLookupAbandoned() {
+        return lookupAbandoned;
+    }
+
     /** Refuses the message if the venue has not said whether its symbols exist. */
     public void requireAnsweredLookup() throws RequestRefusal {
         if (lookupAbandoned) {

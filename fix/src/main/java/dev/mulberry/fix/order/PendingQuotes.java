@@ -5,13 +5,13 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import quickfix.field.ExecType;
 import quickfix.field.Text;
 
@@ -55,9 +55,9 @@ final class PendingQuotes {
         List<QuoteBatch.Entry> entries = batch.getQuotes().entries();
         batch.awaitedCount = entries.size();
         for (int index = 0; index < entries.size(); index++) {
-            Set<Long> orderIds = listRequests(entries.get(index)).stream()
-                    .map(FixRequest::orderId)
-                    .collect(Collectors.toSet());
+            // Releases up to 0.5.0 kept an unchanged side without a request.
+            Set<Long> orderIds = new HashSet<>(entries.get(index).orderIds());
+            listRequests(entries.get(index)).forEach(request -> orderIds.add(request.orderId()));
             PendingEntry pending = new PendingEntry(batch, index, orderIds);
             orderIds.forEach(orderId -> entriesByOrderId
                     .computeIfAbsent(orderId, _ -> new ArrayList<>())
@@ -105,6 +105,9 @@ final class PendingQuotes {
         boolean settled = true;
         for (FixRequest request : listRequests(pending.getEntry())) {
             settled &= settleRequest(pending, request);
+        }
+        if (hasUnrecordedTrade(pending)) {
+            saveEntry(pending, pending.getEntry().withTrade());
         }
         QuoteBatch.Entry entry = pending.getEntry();
         QuoteBatch.Rejection rejection = entry.rejection();
@@ -157,6 +160,14 @@ final class PendingQuotes {
                 venue.cancelOrder(orders.saveOrder(order.withQuoteRejected()));
             }
         }
+    }
+
+    /** Releases up to 0.5.0 stored neither an entry's trades nor a side's reprices, so any fill of such a side may have this QuoteID. */
+    private boolean hasUnrecordedTrade(PendingEntry pending) {
+        return !pending.getEntry().traded()
+                && listSides(pending.getEntry()).stream()
+                        .anyMatch(order -> order.filledQuantity() > 0
+                                && Objects.requireNonNull(order.quote()).sentRepriceId() == 0);
     }
 
     private boolean canTrade(QuoteBatch.Entry entry) {

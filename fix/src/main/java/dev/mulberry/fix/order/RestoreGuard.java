@@ -17,6 +17,7 @@ import quickfix.field.PossResend;
 public final class RestoreGuard {
     private static final String GATEWAY_START_MILLIS = "gateway_start_millis";
     private static final String UNCERTAIN_UNTIL_MILLIS = "uncertain_until_millis";
+    private static final String UNRECORDED_UNTIL_MILLIS = "unrecorded_until_millis";
     private static final String LAST_EARLIER_REQUEST_ID = "last_earlier_request_id";
     private static final String UNKNOWN_ORDER_PREFIX = "unknown_order_millis_";
 
@@ -38,6 +39,22 @@ public final class RestoreGuard {
             properties.writeNumber(LAST_EARLIER_REQUEST_ID, orders.getLastRequestId());
         }
         properties.writeNumber(GATEWAY_START_MILLIS, gatewayStartMillis);
+    }
+
+    /** Records that the directory lacked the session, which may have traded through a lost directory or since a backup. */
+    public void recordFirstLogon(long gatewayStartMillis) {
+        properties.writeNumber(UNRECORDED_UNTIL_MILLIS, gatewayStartMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
+    }
+
+    /** Returns whether the ClOrdID of an order from before the session's first logon in this directory would still be remembered. */
+    boolean isRecentSession() {
+        return measureAgeMillis(UNRECORDED_UNTIL_MILLIS) < OrderStore.RETENTION.toMillis();
+    }
+
+    /** Returns whether the session may have placed this order before its first logon in this directory. */
+    boolean mayPrecedeFirstLogon(long timestamp, long requestId) {
+        return TimeUnit.NANOSECONDS.toMillis(timestamp) < properties.readNumber(UNRECORDED_UNTIL_MILLIS, 0)
+                && orders.findRequest(requestId).isEmpty();
     }
 
     /** Returns whether a run that the directory lacks may have told the client of this report. */
@@ -70,7 +87,7 @@ public final class RestoreGuard {
 
     /** Returns whether the first copy of {@code message} may be from the uncertain period. An older duplicate is refused as stale. */
     boolean mayRepeatUncertainMessage(InboundMessage message) {
-        long ageMillis = measureAgeMillis(UNCERTAIN_UNTIL_MILLIS);
+        long ageMillis = Math.min(measureAgeMillis(UNCERTAIN_UNTIL_MILLIS), measureAgeMillis(UNRECORDED_UNTIL_MILLIS));
         return message.getHeader().isFlagSet(PossResend.FIELD)
                 ? ageMillis < OrderStore.RETENTION.toMillis()
                 : message.getHeader().isFlagSet(PossDupFlag.FIELD)

@@ -1,6 +1,7 @@
 package dev.mulberry.fix.order;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.session.ResumeToken;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -59,7 +61,7 @@ public final class UnknownOrderCheck {
                 .compute(
                         instrument,
                         (_, search) ->
-                                search == null || search.isCompletedExceptionally() ? searchHistory(query) : search)
+                                search == null || search.isCompletedExceptionally() ? searchAllPeriods(query) : search)
                 .handle((_, _) -> true);
     }
 
@@ -83,6 +85,32 @@ public final class UnknownOrderCheck {
         return guard;
     }
 
+    private CompletableFuture<Boolean> searchAllPeriods(HistoryQuery afterToken) {
+        CompletableFuture<Boolean> search = searchHistory(afterToken);
+        return guard.isRecentSession()
+                ? search.thenCombine(checkOldestOrder(afterToken.withAfter(Cursor.START)), Boolean::logicalOr)
+                : search;
+    }
+
+    /** Returns a future for whether the account's oldest order on the instrument may precede the session's first logon. */
+    private CompletableFuture<Boolean> checkOldestOrder(HistoryQuery query) {
+        return history.apply(query)
+                .thenComposeAsync(
+                        page -> {
+                            for (HistoryPage.Event event : page.events()) {
+                                OptionalLong orderId = findOrderId(event);
+                                if (orderId.isPresent()) {
+                                    return CompletableFuture.completedFuture(
+                                            guard.mayPrecedeFirstLogon(event.timestamp(), orderId.getAsLong()));
+                                }
+                            }
+                            return page.endReached()
+                                    ? CompletableFuture.completedFuture(false)
+                                    : checkOldestOrder(query.withAfter(page.nextCursor()));
+                        },
+                        eventLoop);
+    }
+
     private CompletableFuture<Boolean> searchHistory(HistoryQuery query) {
         return history.apply(query)
                 .thenComposeAsync(
@@ -96,14 +124,20 @@ public final class UnknownOrderCheck {
     }
 
     private boolean showsUnknownOrder(HistoryPage.Event event) {
-        if (!ORDER_EVENT_TYPES.contains(event.type()) || !guard.isUncertain(event.timestamp())) {
-            return false;
+        return guard.isUncertain(event.timestamp())
+                && findOrderId(event).stream().anyMatch(orderId -> guard.isUnknownOrder(event.timestamp(), orderId));
+    }
+
+    /** Returns the request id of the account's order or posting that {@code event} shows. */
+    private OptionalLong findOrderId(HistoryPage.Event event) {
+        if (!ORDER_EVENT_TYPES.contains(event.type())) {
+            return OptionalLong.empty();
         }
         try {
             JsonNode fields = Database.parseJson(event.fieldsJson(), JsonNode.class);
             return fields.path("account_id").asInt() == accountId
-                    && guard.isUnknownOrder(
-                            event.timestamp(), fields.path("request_id").asLong());
+                    ? OptionalLong.of(fields.path("request_id").asLong())
+                    : OptionalLong.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

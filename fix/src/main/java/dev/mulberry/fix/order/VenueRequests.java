@@ -14,8 +14,10 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -159,6 +161,7 @@ final class VenueRequests {
     PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
         long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
         Set<Long> orderIdsWithCancel = new HashSet<>();
+        List<FixRequest> relayedMassCancels = new ArrayList<>();
         PagedTask requestScan = orders.scanOpenRequests(request -> {
             boolean stale = request.id() < oldestResendableId
                     || request.site() != getLogon().getSite();
@@ -183,6 +186,7 @@ final class VenueRequests {
             } else {
                 if (request.isCoveredByRelay()) {
                     massCancelRepeats.restoreRelayAge(request);
+                    relayedMassCancels.add(request);
                 }
                 resentRequestIds.add(request.id());
                 sendAfterCommit(request.toVenueRequest());
@@ -191,7 +195,10 @@ final class VenueRequests {
         // The site that made a cancel pending may have been lost before the others imported it.
         return requestScan.andThen(orders.scanOpenOrders(order -> {
             boolean withdrawn = order.quote() != null && order.quote().withdrawn();
-            if ((withdrawn || order.state() == FixOrder.State.PENDING_CANCEL)
+            boolean coveredByRelay = relayedMassCancels.stream()
+                    .anyMatch(massCancel -> order.liveRequestId() < massCancel.id()
+                            && order.terms().isInScope(massCancel.getScope()));
+            if ((withdrawn || coveredByRelay || order.state() == FixOrder.State.PENDING_CANCEL)
                     && !orderIdsWithCancel.contains(order.id())) {
                 cancelOrder(order);
             }

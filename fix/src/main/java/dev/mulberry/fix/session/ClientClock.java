@@ -10,6 +10,7 @@ import quickfix.field.TestReqID;
 /** Measures how long ago a client sent a message, whatever the offset of its clock. The fastest message of the connection gives that offset. */
 final class ClientClock {
     private static final Duration MAX_UNVERIFIED_DELAY = Duration.ofSeconds(10);
+    private static final long PROBE_TIMEOUT_MILLIS = 10_000;
     private static final long NO_PROBE = 0;
 
     /** The gateway's time minus the client's. */
@@ -33,7 +34,10 @@ final class ClientClock {
 
     /** Returns the id of a TestRequest to send. A step of either clock looks like a delay, but no answer precedes its request. */
     OptionalLong beginProbeIfDelayed(InboundMessage message, Instant now) {
-        if (probeMillis != NO_PROBE || measureDelay(message, now).compareTo(MAX_UNVERIFIED_DELAY) <= 0) {
+        // A TestRequest that the client has discarded during a gap of its own is never resent.
+        boolean awaitsAnswer =
+                probeMillis != NO_PROBE && Math.abs(now.toEpochMilli() - probeMillis) <= PROBE_TIMEOUT_MILLIS;
+        if (awaitsAnswer || measureDelay(message, now).compareTo(MAX_UNVERIFIED_DELAY) <= 0) {
             return OptionalLong.empty();
         }
         probeMillis = now.toEpochMilli();

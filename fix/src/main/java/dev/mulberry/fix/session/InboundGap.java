@@ -1,9 +1,11 @@
 package dev.mulberry.fix.session;
 
 import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.message.InboundMessage;
 import java.time.Instant;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +14,24 @@ final class InboundGap {
     static final int MAX_MESSAGE_COUNT = 20_000;
 
     /** Stands for a message that was acted on when it arrived. Only its sequence number remains to be consumed. */
-    static final String PROCESSED = "";
+    static final QueuedMessage PROCESSED = new QueuedMessage("", Instant.EPOCH, /* lookupAbandoned= */ false);
 
     private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-    record QueuedMessage(String text, Instant arrivalTime) {}
+    /** A message as text, which takes far less memory than its parsed form. */
+    record QueuedMessage(String text, Instant arrivalTime, boolean lookupAbandoned) {
+        static QueuedMessage of(InboundMessage message) {
+            return new QueuedMessage(message.getRawText(), message.getArrivalTime(), message.isLookupAbandoned());
+        }
+
+        InboundMessage parseMessage() {
+            InboundMessage message = Objects.requireNonNull(InboundMessage.parseMessage(text, arrivalTime));
+            if (lookupAbandoned) {
+                message.recordAbandonedLookup();
+            }
+            return message;
+        }
+    }
 
     private final NavigableMap<Integer, QueuedMessage> messagesBySequence = new TreeMap<>();
     private final MemoryBudget.Share memory;
@@ -32,9 +47,9 @@ final class InboundGap {
         return messagesBySequence.size();
     }
 
-    void addMessage(int sequence, String text, Instant arrivalTime) {
-        if (messagesBySequence.putIfAbsent(sequence, new QueuedMessage(text, arrivalTime)) == null) {
-            memory.chargeBytes(ENTRY_OVERHEAD_BYTES + text.length());
+    void addMessage(int sequence, QueuedMessage message) {
+        if (messagesBySequence.putIfAbsent(sequence, message) == null) {
+            memory.chargeBytes(ENTRY_OVERHEAD_BYTES + message.text().length());
         }
     }
 

@@ -10,7 +10,6 @@ import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.field.BeginSeqNo;
@@ -290,7 +289,7 @@ public final class SessionLayer {
             logoutSequence = sequence;
             queueBehindGap(sequence, InboundGap.PROCESSED);
         } else {
-            queueBehindGap(sequence, message.getRawText());
+            queueBehindGap(sequence, InboundGap.QueuedMessage.of(message));
         }
     }
 
@@ -313,12 +312,12 @@ public final class SessionLayer {
         }
     }
 
-    private void queueBehindGap(int sequence, String text) {
+    private void queueBehindGap(int sequence, InboundGap.QueuedMessage message) {
         if (gap.getMessageCount() >= InboundGap.MAX_MESSAGE_COUNT) {
             logOut(describeOpenGap(InboundGap.MAX_MESSAGE_COUNT + " messages"));
             return;
         }
-        gap.addMessage(sequence, text, clock.instant());
+        gap.addMessage(sequence, message);
         if (gap.beginResendRequest(messages.getNextInboundSequence(), sequence)) {
             requestResend();
         }
@@ -337,10 +336,10 @@ public final class SessionLayer {
             }
             return false;
         }
-        if (queued.text().equals(InboundGap.PROCESSED)) {
+        if (queued.equals(InboundGap.PROCESSED)) {
             messages.setNextInboundSequence(expectedSequence + 1);
         } else {
-            processMessage(Objects.requireNonNull(InboundMessage.parseMessage(queued.text(), queued.arrivalTime())));
+            processMessage(queued.parseMessage());
         }
         return true;
     }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One session's order entry on a real store. The test plays the client and the venue, and controls the time. */
 final class OrderEntryFixture implements VenueSession, AutoCloseable {
@@ -49,6 +50,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private final Path directory;
     private final AccountRole role;
     private Store store;
+    private OrderStore orders;
     private GroupCommit commit;
     private OrderEntry orderEntry;
     private long clockMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
@@ -74,6 +76,11 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     Store getStore() {
         return store;
+    }
+
+    /** Changes the stored records directly. A restart must follow. */
+    void editOrders(Consumer<OrderStore> editor) {
+        runStep(() -> editor.accept(orders));
     }
 
     void advanceClock(Duration duration) {
@@ -173,7 +180,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         store = new Store(directory);
         commit = new GroupCommit(store, channel.eventLoop());
         MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> {});
-        OrderStore orders = new OrderStore(store, "session");
+        orders = new OrderStore(store, "session");
         orderEntry = new OrderEntry(
                 this,
                 InstrumentDirectories.of(INSTRUMENTS),

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway restarts after another site has accepted a mass cancel, which the session's own site has yet to answer. */
 class RelayedMassCancelTest implements VenueSession {
@@ -37,6 +38,7 @@ class RelayedMassCancelTest implements VenueSession {
     private final List<Request> sentRequests = new ArrayList<>();
     private final Map<Long, Duration> agesByRequestId = new HashMap<>();
     private final Path directory;
+    private OrderStore orders;
     private long lastRequestId;
 
     RelayedMassCancelTest(@TempDir Path directory) {
@@ -77,6 +79,33 @@ class RelayedMassCancelTest implements VenueSession {
         assertThat(sentRequests).anyMatch(request -> request instanceof Cancel cancel && cancel.targetRequestId() == 1);
     }
 
+    /** The session's own site ran the posting after the relay, so a mass cancel with the relay's age spares it. */
+    @Test
+    void postingThatItCoversAndThatWasAnsweredAfterTheRelayIsCancelled() throws IOException {
+        runGateway(requests -> {
+            sendPosting(requests, "covered", BOND);
+            sendPosting(requests, "other", NOTE);
+            requests.sendMassCancel("relayed", BOND, null);
+            sendPosting(requests, "later", BOND);
+            PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
+            List.of(1L, 2L, 4L).forEach(orders::closeRequest);
+        });
+
+        runGateway(RelayedMassCancelTest::resumeRequests);
+
+        assertThat(sentRequests).containsExactly(new MassCancel(3, BOND), new Cancel(lastRequestId, BOND, 1));
+    }
+
+    @ExpectedToFail("the directory is the same as after a crash before the relay, which needs a copy without an age")
+    @Test
+    void massCancelWhoseRelayWasAcceptedButNotStoredHasAnAge() throws IOException {
+        runGateway(requests -> requests.sendMassCancel("relayed", null, null));
+
+        runGateway(RelayedMassCancelTest::resumeRequests);
+
+        assertThat(agesByRequestId).containsOnlyKeys(1L);
+    }
+
     @Override
     public LogonDetails getLogon() {
         return new LogonDetails(1, AccountRole.DEALER, 0, 3, 1);
@@ -113,7 +142,8 @@ class RelayedMassCancelTest implements VenueSession {
             MemoryBudget.Share memory = new MemoryBudget(Long.MAX_VALUE).openShare(_ -> {});
             CompletableFuture<Boolean> durable = new CompletableFuture<>();
             commit.runStep(() -> {
-                step.accept(new VenueRequests(this, new OrderStore(store, "session"), commit, memory));
+                orders = new OrderStore(store, "session");
+                step.accept(new VenueRequests(this, orders, commit, memory));
                 commit.deferOutput(() -> durable.complete(true));
             });
             channel.runPendingTasks();

@@ -75,6 +75,36 @@ class BlockedSessionTest extends SessionTestBase {
         session.expectState(5, "fresh");
     }
 
+    /** A resend replaces a lost TestRequest with a gap fill. */
+    @Test
+    void anUnansweredTestRequestAfterAStepOfAClockIsRepeated() {
+        session.advanceClock(Duration.ofSeconds(40));
+        session.receiveMessage("0", 2, "");
+        session.advanceClock(Duration.ofSeconds(10));
+        session.receiveMessage("0", 3, "");
+        session.expectMessages("35=1");
+
+        session.advanceClock(Duration.ofSeconds(1));
+        session.receiveMessage("0", 4, "");
+        String testRequestId = "112=" + SessionFixture.NOW.plusSeconds(51).toEpochMilli();
+        session.expectMessages("35=1|" + testRequestId);
+        session.receiveMessage("0", 5, testRequestId + "|");
+        session.receiveMessage("D", 6, formatOrder("fresh"));
+
+        assertThatCode(() -> session.getLastDeliveredMessage().requireFresh(Duration.ofSeconds(30)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void anOrderWhoseLookupWasAbandonedIsStillRefusedAfterAGap() {
+        session.receiveOrderWithAbandonedLookup(3, "queued");
+
+        session.receiveMessage("4", 2, POSSIBLE_DUPLICATE + "123=Y|36=3|");
+
+        assertThatThrownBy(() -> session.getLastDeliveredMessage().requireAnsweredLookup())
+                .hasMessageContaining("did not answer the lookup");
+    }
+
     @Test
     void theWaitBehindAGapCountsTowardTheAgeOfAnOrder() {
         session.receiveMessage("D", 3, formatOrder("late"));

@@ -82,6 +82,13 @@ final class SessionFixture implements SessionLayer.Listener {
         receiveBytes(FixText.frameBody(formatBody(type, sequence, fields)));
     }
 
+    void receiveOrderWithAbandonedLookup(int sequence, String clOrdId) {
+        InboundMessage order =
+                InboundMessage.parseMessage(FixText.frameBody(formatBody("D", sequence, formatOrder(clOrdId))), time);
+        order.recordAbandonedLookup();
+        PagedTasks.runAllPages(layer.receiveMessage(order));
+    }
+
     void receiveBytes(String wireText) {
         channel.writeInbound(Unpooled.copiedBuffer(wireText, ISO_8859_1));
         for (String text = channel.readInbound(); text != null; text = channel.readInbound()) {
