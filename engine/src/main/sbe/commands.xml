@@ -214,6 +214,7 @@
     <field name="wallNanos" id="2" type="int64"/>
     <field name="accountId" id="3" type="int32" description="2147483647 for a close"/>
     <field name="cancelPostings" id="4" type="flag"/>
-    <field name="endWallNanos" id="5" type="int64" description="If positive, controlVersion is that of the resume or enable of this time"/>
+    <field name="operatorSite" id="5" type="uint8" description="The site that committed the change"/>
+    <field name="sequence" id="6" type="int32" description="The change's position in the log of operatorSite"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -239,14 +239,20 @@ public final class CommandWriter {
     }
 
     public int writeOperatorCutoff(
-            long controlVersion, int accountId, boolean cancelPostings, long wallNanos, long endWallNanos) {
+            long controlVersion,
+            int accountId,
+            boolean cancelPostings,
+            long wallNanos,
+            int operatorSite,
+            int sequence) {
         return new OperatorCutoffCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .controlVersion(controlVersion)
                 .wallNanos(wallNanos)
                 .accountId(accountId)
                 .cancelPostings(encodeFlag(cancelPostings))
-                .endWallNanos(endWallNanos)
+                .operatorSite((short) operatorSite)
+                .sequence(sequence)
                 .limit();
     }
 

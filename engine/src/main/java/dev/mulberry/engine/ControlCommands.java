@@ -165,13 +165,16 @@ final class ControlCommands {
         if (controls.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION
                 && command.controlVersion() > controls.getVersion()
                 && command.accountId() >= 0
-                && command.wallNanos() > 0) {
-            OperatorCutoffs cutoffs = lifecycle.getOperatorCutoffs();
-            if (command.endWallNanos() > 0) {
-                cutoffs.extendCutoff(command.accountId(), command.wallNanos(), command.endWallNanos());
-            } else {
-                cutoffs.applyCutoff(command.accountId(), command.cancelPostings() != 0, command.wallNanos());
-            }
+                && command.wallNanos() > 0
+                && command.operatorSite() < MAX_SITE_COUNT) {
+            lifecycle
+                    .getOperatorCutoffs()
+                    .applyCutoff(
+                            command.accountId(),
+                            command.cancelPostings() != 0,
+                            command.wallNanos(),
+                            command.operatorSite(),
+                            command.sequence());
         }
     }
 

@@ -40,7 +40,10 @@ class RandomVenueTest {
             // MASS_CANCEL_ACCEPTED.
             assertThat(reachedTypes)
                     .isEqualTo(EnumSet.complementOf(EnumSet.of(
-                            EventType.PROXY_JOIN_VOTE, EventType.MASS_CANCEL_ACCEPTED, EventType.FRONTIER_MARKER)));
+                            EventType.PROXY_JOIN_VOTE,
+                            EventType.MASS_CANCEL_ACCEPTED,
+                            EventType.FRONTIER_MARKER,
+                            EventType.CUTOFFS_APPLIED)));
         }
     }
 

@@ -117,6 +117,8 @@ public enum EventType {
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */
     POSTINGS_WITHDRAWN(52, EPOCH),
+    /** The origin's later postings follow the closes and disables that were given at SITE, through its change number EPOCH. */
+    CUTOFFS_APPLIED(64, SITE, EPOCH),
     /** QUANTITY is the lot size of the origin's later postings. */
     LOT_SIZE_SET(53, INSTRUMENT_ID, QUANTITY),
     /** An amend is pending until SITE, the posting's home, executes it. */

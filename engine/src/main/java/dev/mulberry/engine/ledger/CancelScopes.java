@@ -20,7 +20,7 @@ import org.agrona.collections.LongLongConsumer;
  * What the mass cancels of each scope, which is an account and one or all instruments, have covered.
  *
  * <p>A mass cancel covers what a site accepted before it learnt of that mass cancel, which is a prefix of that site's log. So any
- * number of them come down to one cut-off timestamp per site. Only an operator's cut-off passes the end of a log. Any other is raised again
+ * number of them come down to one cut-off timestamp per site. A cut-off never passes the end of a log, and is raised again
  * when a covered posting is imported.
  *
  * <p>The latest mass cancel of a scope may repeat one that this site has yet to import. What that copy would not cover is behind a
@@ -246,12 +246,9 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    /** Covers this site's log through {@code localLimit}, and the other logs through {@code remoteLimit}, imported or not. */
-    public void addOperatorCutoff(int scope, long localLimit, long remoteLimit) {
-        highestLimit.set(Math.max(highestLimit.get(), remoteLimit));
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            raiseCutoff(scope, site, site == localSite ? localLimit : remoteLimit, /* origin= */ site, 0);
-        }
+    /** Covers the log of {@code site} through {@code timestamp}, for a close or disable. */
+    public void addOperatorCutoff(int scope, int site, long timestamp) {
+        raiseCutoff(scope, site, timestamp, /* origin= */ site, 0);
     }
 
     /** Returns whether {@code timestamp} in the log of {@code site} is below a final cut-off for all instruments of {@code accountId}. */

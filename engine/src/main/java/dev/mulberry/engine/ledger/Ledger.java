@@ -95,6 +95,7 @@ final class Ledger {
                     ACCOUNT_WITHDRAWN,
                     VENUE_CLOSED,
                     POSTINGS_WITHDRAWN,
+                    CUTOFFS_APPLIED,
                     QUOTA_REQUESTED,
                     FRONTIER_MARKER,
                     TRADING_HALTED,

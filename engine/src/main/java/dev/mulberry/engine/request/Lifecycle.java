@@ -70,7 +70,7 @@ public final class Lifecycle {
         deferredCancels = new DeferredCancels(state);
         massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels);
         closes = new VenueCloses(state, log, sweep);
-        operatorCutoffs = new OperatorCutoffs(state, sweep);
+        operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
         postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);

@@ -1,78 +1,189 @@
 package dev.mulberry.engine.request;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.CancelScopes;
+import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.Scalar;
+import dev.mulberry.engine.state.SmallTable;
+import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
 
 /**
- * Withdraws what was accepted before an operator gave a close or disable. That holds even if this site takes the change for a repeat of
- * one that it has run, and for postings that it imports after the change has ended.
+ * Applies a close or disable like a mass cancel: it withdraws what each site accepted before it had the change, except what is stamped
+ * over 1 s after the operator gave it. That holds even if this site takes the change for a repeat of one that it has run, and for postings
+ * that it imports after the change has ended. A site logs CUTOFFS_APPLIED before its first posting that follows a change.
  */
 public final class OperatorCutoffs {
     public static final int FIRST_RULES_VERSION = 5;
 
+    private static final RowLayout LAYOUT = KeyedRows.createLayout();
+    private static final int SEQUENCE = LAYOUT.addLong();
+    private static final int LIMIT = LAYOUT.addLong();
+
+    private static final RowLayout REVIEW_LAYOUT = new RowLayout();
+    private static final int REVIEW_CHANGE = REVIEW_LAYOUT.addLong();
+    private static final int REVIEW_LIMIT = REVIEW_LAYOUT.addLong();
+    private static final int REVIEW_CANCELS_POSTINGS = REVIEW_LAYOUT.addLong();
+
     private final ShardState state;
     private final Withdrawals withdrawals;
-    private final CancelScopes scopes;
+    private final EventLog log;
     private final WithdrawalSweep sweep;
 
-    OperatorCutoffs(ShardState state, WithdrawalSweep sweep) {
+    /** By account and operator's site, the latest change that cancels postings. A site that has it also has the earlier ones. */
+    private final KeyedRows changes;
+
+    /** By site and operator's site, the sequence number of the last change that the site's log names. */
+    private final SmallTable loggedSequences;
+
+    /** By operator's site, that of the last change that this site has applied. */
+    private final SmallTable appliedSequences;
+
+    /** The changes that unstamped entries applied. Only a stamped one shows the time, and whether clocks were set back. */
+    private final RowQueue reviews;
+
+    private final Scalar highestLimit;
+
+    OperatorCutoffs(ShardState state, EventLog log, WithdrawalSweep sweep) {
         this.state = state;
         withdrawals = state.withdrawals();
-        scopes = withdrawals.getScopes();
+        this.log = log;
         this.sweep = sweep;
+        StateStore store = state.store();
+        changes = new KeyedRows(store, "operatorCutoffs.changes", LAYOUT);
+        loggedSequences = store.createSmallTable("operatorCutoffs.loggedSequences", MAX_SITE_COUNT, MAX_SITE_COUNT);
+        appliedSequences = store.createSmallTable("operatorCutoffs.appliedSequences", MAX_SITE_COUNT, 1);
+        reviews = new RowQueue(store, "operatorCutoffs.reviews", REVIEW_LAYOUT.getWidth());
+        highestLimit = store.createScalar("operatorCutoffs.highestLimit");
     }
 
     /**
-     * Covers this site's requests that may precede {@code wallNanos}, and other sites' postings that certainly do. Only a posting's own
-     * site can tell whether a later one followed the end of the change.
+     * Applies the change with number {@code sequence} that an operator gave at {@code operatorSite}.
      *
      * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close
      */
-    public void applyCutoff(int accountId, boolean cancelPostings, long wallNanos) {
-        long localLimit = Math.min(
-                state.clock().findMaxTimestampAt(wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS),
-                state.logs().getLastTimestamp(state.getLocalSite()));
+    public void applyCutoff(int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {
+        long limit = wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+        int change = changes.findRow(accountId, operatorSite);
+        if (change == NO_ROW) {
+            change = changes.insertRow(accountId, operatorSite);
+        }
+        if (cancelPostings) {
+            Table table = changes.getTable();
+            table.set(change, SEQUENCE, Math.max(sequence, table.get(change, SEQUENCE)));
+            table.set(change, LIMIT, Math.max(limit, table.get(change, LIMIT)));
+            highestLimit.set(Math.max(limit, highestLimit.get()));
+            appliedSequences.set(operatorSite, 0, Math.max(sequence, appliedSequences.get(operatorSite, 0)));
+        }
+        coverKnownEvents(change, cancelPostings, limit);
+        if (state.clock().getWallNanos() == HybridTimestamp.UNSTAMPED) {
+            int review = reviews.append(change);
+            reviews.set(review, REVIEW_LIMIT, limit);
+            reviews.set(review, REVIEW_CANCELS_POSTINGS, cancelPostings ? 1 : 0);
+        }
+    }
+
+    /** Returns whether {@link #runReview} is due. Nothing may start or fill before it. */
+    boolean hasReview() {
+        return !reviews.isEmpty();
+    }
+
+    void runReview() {
+        int review = reviews.getHead();
+        coverKnownEvents(
+                reviews.getInt(review, REVIEW_CHANGE),
+                reviews.get(review, REVIEW_CANCELS_POSTINGS) != 0,
+                reviews.get(review, REVIEW_LIMIT));
+        reviews.removeHead();
+    }
+
+    /** Must precede each posting. */
+    void logAppliedCutoffs() {
+        for (int operatorSite = 0; operatorSite < MAX_SITE_COUNT; operatorSite++) {
+            long sequence = appliedSequences.get(operatorSite, 0);
+            if (sequence > loggedSequences.get(state.getLocalSite(), operatorSite) && log.canAppend()) {
+                loggedSequences.set(state.getLocalSite(), operatorSite, sequence);
+                log.append(log.beginEvent(EventType.CUTOFFS_APPLIED)
+                        .set(EventField.SITE, operatorSite)
+                        .set(EventField.EPOCH, sequence));
+            }
+        }
+    }
+
+    void onImportedEvent(int origin, Event event) {
+        if (event.getType() == EventType.CUTOFFS_APPLIED) {
+            loggedSequences.set(origin, event.getInt(EventField.SITE), event.get(EventField.EPOCH));
+        } else if (event.getType() == EventType.POSTED && event.getTimestamp() <= highestLimit.get()) {
+            for (int operatorSite = 0; operatorSite < MAX_SITE_COUNT; operatorSite++) {
+                coverLastPosting(changes.findRow(event.getAccountId(), operatorSite), origin, event);
+                coverLastPosting(changes.findRow(Withdrawals.ALL_ACCOUNTS, operatorSite), origin, event);
+            }
+        }
+    }
+
+    private void coverLastPosting(int change, int origin, Event posted) {
+        if (change != NO_ROW && posted.getTimestamp() <= findRemoteLimit(change, origin)) {
+            coverEvents(change, origin, posted.getTimestamp());
+            sweep.startSweep(posted.getAccountId());
+        }
+    }
+
+    private void coverKnownEvents(int change, boolean cancelPostings, long limit) {
+        int accountId = (int) changes.getFirstKey(change);
+        int localSite = state.getLocalSite();
+        long localLimit =
+                Math.min(state.clock().findMaxTimestampAt(limit), state.logs().getLastTimestamp(localSite));
         if (accountId == Withdrawals.ALL_ACCOUNTS && !withdrawals.isExpiredByClose(localLimit)) {
             withdrawals.expireOrdersBefore(localLimit + 1);
         }
         if (cancelPostings) {
-            coverPostings(accountId, localLimit, computeLimitBefore(wallNanos));
+            clampLimit(change);
+            for (int site = 0; site < MAX_SITE_COUNT; site++) {
+                coverEvents(
+                        change,
+                        site,
+                        site == localSite
+                                ? localLimit
+                                : Math.min(
+                                        findRemoteLimit(change, site),
+                                        state.logs().getLastTimestamp(site)));
+            }
         }
         sweep.startSweep(accountId);
     }
 
-    /** Once the change has ended, also covers other sites' postings that may precede it and certainly precede {@code endWallNanos}. */
-    public void extendCutoff(int accountId, long wallNanos, long endWallNanos) {
-        coverPostings(
-                accountId,
-                /* localLimit= */ 0,
-                Math.min(wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS, computeLimitBefore(endWallNanos)));
-        sweep.startSweep(accountId);
-    }
-
-    void onImportedEvent(int origin, Event event) {
-        if (event.getType() == EventType.POSTED
-                && scopes.mayCoverTimestamp(event.getTimestamp())
-                && state.controls().getRulesVersion() >= FIRST_RULES_VERSION
-                && (scopes.coversAccount(event.getAccountId(), origin, event.getTimestamp())
-                        || scopes.coversAccount(Withdrawals.ALL_ACCOUNTS, origin, event.getTimestamp()))) {
-            sweep.startSweep(event.getAccountId());
+    /** A node without reference time can date a change in the future. */
+    private void clampLimit(int change) {
+        if (state.clock().getWallNanos() != HybridTimestamp.UNSTAMPED) {
+            long maxLimit =
+                    Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos())
+                            + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+            changes.getTable()
+                    .set(change, LIMIT, Math.min(maxLimit, changes.getTable().get(change, LIMIT)));
         }
     }
 
-    private void coverPostings(int accountId, long localLimit, long remoteLimit) {
-        scopes.addOperatorCutoff(withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS), localLimit, remoteLimit);
+    /** Returns the highest timestamp that {@code change} covers at the end of the log of {@code site}, or 0 if that log names it. */
+    private long findRemoteLimit(int change, int site) {
+        boolean isLogged = loggedSequences.get(site, (int) changes.getSecondKey(change))
+                >= changes.getTable().get(change, SEQUENCE);
+        return isLogged ? 0 : changes.getTable().get(change, LIMIT);
     }
 
-    /** Returns the highest timestamp that precedes {@code wallNanos} whatever the clocks' offsets. */
-    private long computeLimitBefore(long wallNanos) {
-        // A node without reference time can date a change in the future.
-        long nowNanos = Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
-        return Math.min(wallNanos, nowNanos) - CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+    private void coverEvents(int change, int site, long throughTimestamp) {
+        int scope = withdrawals.findOrCreateScope((int) changes.getFirstKey(change), ALL_INSTRUMENTS);
+        withdrawals.getScopes().addOperatorCutoff(scope, site, throughTimestamp);
     }
 }

@@ -80,6 +80,7 @@ public final class RequestIntake {
             request.replacedRequestId = postDecoder.replacedRequestId();
         }
         logLotSize();
+        lifecycle.getOperatorCutoffs().logAppliedCutoffs();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
@@ -163,13 +164,18 @@ public final class RequestIntake {
     /** Returns whether a cancel or a close has yet to be logged. Nothing may fill until it is. */
     public boolean hasDeferredCancel() {
         return lifecycle.getDeferredCancels().getCount() > 0
-                || lifecycle.getCloses().hasDueEvent();
+                || lifecycle.getCloses().hasDueEvent()
+                || lifecycle.getOperatorCutoffs().hasReview();
     }
 
-    /** Runs the close or the oldest deferred cancel. The shard must be able to append events. */
+    /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
         if (lifecycle.getCloses().hasDueEvent()) {
             lifecycle.getCloses().logDueEvents();
+            return;
+        }
+        if (lifecycle.getOperatorCutoffs().hasReview()) {
+            lifecycle.getOperatorCutoffs().runReview();
             return;
         }
         switch (lifecycle.getDeferredCancels().removeOldest(request)) {

@@ -67,10 +67,6 @@ final class CloseNumbers {
                         .findFirst();
     }
 
-    long getLastHaltId(int site) {
-        return lastHaltIdsBySite[site];
-    }
-
     void onVenueHalted(int site, long haltId) {
         lastHaltIdsBySite[site] = haltId;
     }

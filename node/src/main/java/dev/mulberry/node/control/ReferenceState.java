@@ -61,7 +61,7 @@ final class ReferenceState {
     private final LongHashSet retiredInstallationIds = new LongHashSet();
     private final CloseNumbers closes = new CloseNumbers();
     private final Map<Integer, RestrictionNumbers> disableNumbersByAccountId = new LinkedHashMap<>();
-    private final Map<Long, OperatorCutoff> cutoffsByRestrictionId = new LinkedHashMap<>();
+
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
@@ -171,7 +171,7 @@ final class ReferenceState {
                 if (restriction.kind() == RestrictionKind.VENUE_HALT) {
                     closes.onVenueHalted(change.getAttribution().site(), change.getId());
                 } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
-                    addCutoff(change, change.getId(), restriction.subjectId(), /* cancelPostings= */ true);
+                    addCutoff(change, restriction.subjectId(), /* cancelPostings= */ true);
                     updateDisableNumbers(
                             restriction.subjectId(),
                             numbers -> numbers.onAdded(
@@ -187,7 +187,6 @@ final class ReferenceState {
                 closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId, getEndWallNanos(change));
                 data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
                 advanceRestrictionVersion(change);
-                endCutoff(change, addChangeId);
                 Restriction removed = restrictionsByChangeId.remove(addChangeId);
                 if (removed != null) {
                     setRestricted(removed, restrictionsByChangeId.containsValue(removed));
@@ -198,11 +197,8 @@ final class ReferenceState {
             }
             case CloseVenueDecoder.TEMPLATE_ID -> {
                 CloseVenueDecoder close = message.decode(new CloseVenueDecoder());
-                addCutoff(
-                        change,
-                        closes.getLastHaltId(change.getAttribution().site()),
-                        Withdrawals.ALL_ACCOUNTS,
-                        close.cancelPostings() != 0);
+                addCutoff(change, Withdrawals.ALL_ACCOUNTS, close.cancelPostings() != 0);
+
                 closes.onClose(
                         new CloseNumbers.Close(
                                 close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()),
@@ -240,23 +236,15 @@ final class ReferenceState {
         return installationComplete ? removal.getAttribution().wallNanos() : RestrictionNumbers.NOT_ENDED;
     }
 
-    private void addCutoff(Change change, long restrictionId, int accountId, boolean cancelPostings) {
-        OperatorCutoff cutoff = new OperatorCutoff(
+    private void addCutoff(Change change, int accountId, boolean cancelPostings) {
+        Attribution attribution = change.getAttribution();
+        data = data.withCutoff(new OperatorCutoff(
                 log.getHead().count(),
                 accountId,
                 cancelPostings,
-                change.getAttribution().wallNanos(),
-                /* endWallNanos= */ 0);
-        cutoffsByRestrictionId.put(restrictionId, cutoff);
-        data = data.withCutoff(cutoff);
-    }
-
-    private void endCutoff(Change removal, long restrictionId) {
-        OperatorCutoff cutoff = cutoffsByRestrictionId.remove(restrictionId);
-        if (cutoff != null && cutoff.cancelPostings()) {
-            data = data.withCutoff(cutoff.withEnd(
-                    log.getHead().count(), removal.getAttribution().wallNanos()));
-        }
+                attribution.wallNanos(),
+                attribution.site(),
+                attribution.sequence()));
     }
 
     private void updateDisableNumbers(int accountId, Consumer<RestrictionNumbers> update) {

@@ -146,7 +146,8 @@ final class ShardControlService implements ShardService {
                             cutoff.accountId(),
                             cutoff.cancelPostings(),
                             cutoff.wallNanos(),
-                            cutoff.endWallNanos())));
+                            cutoff.operatorSite(),
+                            cutoff.sequence())));
         }
     }
 

@@ -5,10 +5,7 @@ package dev.mulberry.node.reference;
  *
  * @param version the first {@link ReferenceData#getVersion} that includes the change
  * @param accountId the disabled account, or {@code Withdrawals.ALL_ACCOUNTS} for a close
- * @param endWallNanos the time of the resume or enable, if {@code version} is that change's, and otherwise 0
+ * @param sequence the change's position in the log of {@code operatorSite}, which committed it
  */
-public record OperatorCutoff(long version, int accountId, boolean cancelPostings, long wallNanos, long endWallNanos) {
-    public OperatorCutoff withEnd(long endVersion, long newEndWallNanos) {
-        return new OperatorCutoff(endVersion, accountId, cancelPostings, wallNanos, newEndWallNanos);
-    }
-}
+public record OperatorCutoff(
+        long version, int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {}

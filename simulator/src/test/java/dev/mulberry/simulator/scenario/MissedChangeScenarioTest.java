@@ -106,7 +106,6 @@ class MissedChangeScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("the posting's timestamp does not show whether it preceded the disable or followed the enable")
     void operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable() {
         assertThat(fillPostingFromJustBeforeChange("accounts.disable", "dealer-1", 300))
                 .isZero();
