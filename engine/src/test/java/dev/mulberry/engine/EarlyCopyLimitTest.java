@@ -7,6 +7,8 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site b has accepted mass cancels and then an order, when one mass cancel of site a arrives ahead of a backlog. */
 class EarlyCopyLimitTest extends ThreeSiteFixture {
@@ -52,6 +54,70 @@ class EarlyCopyLimitTest extends ThreeSiteFixture {
         venue.advancePastTimeouts();
 
         assertThat(b.findEvents(EventType.FILL)).isEmpty();
+    }
+
+    @Test
+    void copyAboveTheLimitEndsAThirdSitesPostingAfterItsFirstSiteIsLost() {
+        reachEarlyCopyLimit(DEALER);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+        offerEverywhere(c, 90);
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        sendLastMassCancelAhead();
+
+        retireSite(a, b);
+        venue.advance(6000);
+
+        assertThat(c.findEvents(EventType.MASS_CANCELLED)).hasSize(2);
+        assertThat(c.findAnswerTypes(CANCEL_ID)).containsExactly(EventType.CANCEL_PENDING, EventType.CANCELLED);
+        assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void loggedCopyOfARepeatSparesAPostingThatFollowsTheFirstCopy() {
+        assertRepeatSparesLaterPosting(/* followsTombstone= */ false);
+    }
+
+    @Test
+    void unloggedCopyOfARepeatSparesAPostingThatFollowsTheFirstCopy() {
+        assertRepeatSparesLaterPosting(/* followsTombstone= */ true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void postingThatAnUnloggedFirstCopyHoldsIsCancelled(boolean isFirstSiteLost) {
+        venue.setIsolated(a.site, true);
+        postAndSendCopyAhead(/* followsTombstone= */ true);
+        assertThat(b.findEvents(EventType.SUSPENDED)).hasSize(1);
+
+        if (isFirstSiteLost) {
+            retireSite(a, c);
+        } else {
+            healSite(a);
+        }
+
+        assertThat(b.findAnswerTypes(CANCEL_ID)).contains(EventType.CANCELLED);
+        assertThat(b.engine.getPostingCount()).isZero();
+    }
+
+    private void assertRepeatSparesLaterPosting(boolean followsTombstone) {
+        venue.setIsolated(c.site, true);
+        c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        postAndSendCopyAhead(followsTombstone);
+
+        healSite(c);
+        venue.advance(6000);
+
+        assertThat(b.buyLocally(ORDER_ID + 1, 5)).isEqualTo(5);
+    }
+
+    private void postAndSendCopyAhead(boolean followsTombstone) {
+        venue.advance(5000);
+        b.offer(CANCEL_ID + 1, 90);
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
+        b.commit(b.commands.writeEarlyMassCancel(new PendingMassCancel(
+                DEALER, CANCEL_ID, ALL_INSTRUMENTS, a.engine.getLastTimestamp(a.site), followsTombstone)));
+        b.restartFromSnapshot();
+        assertThat(b.buyLocally(ORDER_ID, 5)).isZero();
     }
 
     private void reachEarlyCopyLimit(int accountId) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site b applies mass cancels ahead of the events of site a. */
 class EarlyMassCancelTest extends ThreeSiteFixture {
@@ -59,10 +58,21 @@ class EarlyMassCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("A merged slot has one limit for the repeats and for the site's own mass cancel")
     void postingStaysLiveIfARepeatedBurstFollowsAnotherMassCancel() {
         b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID - 1, ALL_INSTRUMENTS));
         postAndRepeatAtSiteB(100);
+
+        assertPostingTradesEverywhereAfterTheHeal();
+    }
+
+    @Test
+    void postingAtTheThirdSiteStaysLiveAfterARepeatedBurst() {
+        venue.setIsolated(a.site, false);
+        venue.setIsolated(b.site, true);
+        repeatAtSiteB(30);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+        c.offer(LATER_POSTING_ID, 90);
+        venue.setIsolated(b.site, false);
 
         assertPostingTradesEverywhereAfterTheHeal();
     }
@@ -121,12 +131,16 @@ class EarlyMassCancelTest extends ThreeSiteFixture {
     }
 
     private void postAndRepeatAtSiteB(int massCancelCount) {
+        repeatAtSiteB(massCancelCount);
+        a.offer(LATER_POSTING_ID, 90);
+    }
+
+    private void repeatAtSiteB(int massCancelCount) {
         for (int index = 0; index < massCancelCount; index++) {
             a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID + index, ALL_INSTRUMENTS));
             b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID + index, ALL_INSTRUMENTS));
             venue.advance(20);
         }
-        a.offer(LATER_POSTING_ID, 90);
     }
 
     /** Sends the last {@code copyCount} mass cancels of site a to site b. */

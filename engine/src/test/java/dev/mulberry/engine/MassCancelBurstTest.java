@@ -27,6 +27,7 @@ class MassCancelBurstTest extends ThreeSiteFixture {
     private final List<Event> massCancels = new ArrayList<>();
     private final Map<Long, Posting> postingsById = new HashMap<>();
     private long lastRequestId;
+    private boolean followsTombstone;
 
     static IntStream listSeeds() {
         return IntStream.range(0, 20);
@@ -35,6 +36,26 @@ class MassCancelBurstTest extends ThreeSiteFixture {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void noSiteOffersAPostingThatAnAppliedMassCancelCovers(int seed) {
+        runRandomSteps(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void unloggedCopiesEndExactlyThePostingsThatTheyCover(int seed) {
+        followsTombstone = true;
+        runRandomSteps(seed);
+
+        venue.getSites().forEach(this::healSite);
+        venue.advance(6000);
+
+        for (TestSite site : venue.getSites()) {
+            assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, 1000))
+                    .allMatch(quota -> quota.state() == PostingState.ACTIVE);
+        }
+        assertOnlyUncoveredPostingsAreActive();
+    }
+
+    private void runRandomSteps(int seed) {
         Random random = new Random(seed);
         for (int step = 0; step < 400; step++) {
             TestSite site = venue.getSite(random.nextInt(3));
@@ -50,6 +71,53 @@ class MassCancelBurstTest extends ThreeSiteFixture {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void repeatedBurstsEndExactlyThePostingsThatTheyCover(int seed) {
+        Random random = new Random(seed);
+        for (int round = 0; round < 10; round++) {
+            TestSite laggingSite = venue.getSite(random.nextInt(3));
+            venue.setIsolated(laggingSite.site, true);
+            for (int burst = 0; burst < 3; burst++) {
+                int massCancelCount = 1 + random.nextInt(20);
+                sendMassCancels(venue.getSite(random.nextInt(3)), massCancelCount);
+                for (TestSite site : venue.getSites()) {
+                    repeatMassCancels(site, massCancelCount - random.nextInt(6) / 5);
+                }
+                venue.advance(random.nextInt(700));
+                venue.getSites().forEach(this::postOffer);
+            }
+            laggingSite.restartFromSnapshot();
+            healSite(laggingSite);
+
+            assertOnlyUncoveredPostingsAreActive();
+        }
+    }
+
+    private void assertOnlyUncoveredPostingsAreActive() {
+        List<Long> expectedIds = postingsById.keySet().stream()
+                .filter(id -> massCancels.stream().noneMatch(event -> isCovered(id, event)))
+                .toList();
+        for (TestSite site : venue.getSites()) {
+            assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, 1000))
+                    .filteredOn(quota -> quota.state() == PostingState.ACTIVE)
+                    .map(PostingQuota::requestId)
+                    .containsExactlyInAnyOrderElementsOf(expectedIds);
+        }
+    }
+
+    private void repeatMassCancels(TestSite site, int copyCount) {
+        for (Event event : massCancels.subList(massCancels.size() - copyCount, massCancels.size())) {
+            site.commit(site.commands.writeMassCancel(DEALER, event.getRequestId(), ALL_INSTRUMENTS));
+        }
+    }
+
+    private boolean isCovered(long postingId, Event massCancel) {
+        Posting posting = Objects.requireNonNull(postingsById.get(postingId));
+        return posting.timestamp() <= massCancel.getTimestamp() + MAX_LEAD_NANOS
+                && !posting.appliedMassCancelIds().contains(massCancel.getRequestId());
+    }
+
     private void sendMassCancels(TestSite site, int massCancelCount) {
         for (int index = 0; index < massCancelCount; index++) {
             site.commit(site.commands.writeMassCancel(DEALER, ++lastRequestId, ALL_INSTRUMENTS));
@@ -59,8 +127,8 @@ class MassCancelBurstTest extends ThreeSiteFixture {
 
     private void sendAhead(TestSite site, int copyCount) {
         for (Event event : massCancels.subList(Math.max(0, massCancels.size() - copyCount), massCancels.size())) {
-            site.commit(site.commands.writeEarlyMassCancel(
-                    DEALER, event.getRequestId(), ALL_INSTRUMENTS, event.getTimestamp()));
+            site.commit(site.commands.writeEarlyMassCancel(new PendingMassCancel(
+                    DEALER, event.getRequestId(), ALL_INSTRUMENTS, event.getTimestamp(), followsTombstone)));
         }
     }
 
@@ -77,13 +145,11 @@ class MassCancelBurstTest extends ThreeSiteFixture {
 
     private void assertNoCoveredPostingIsActive(TestSite site) {
         for (PostingQuota quota : site.engine.getPostingQuotas(INSTRUMENT, 0, 1000)) {
-            Posting posting = Objects.requireNonNull(postingsById.get(quota.requestId()));
             if (quota.state() == PostingState.ACTIVE) {
                 assertThat(massCancels)
                         .as("mass cancels that cover %s at site %d", quota, site.site)
-                        .noneMatch(event -> posting.timestamp() <= event.getTimestamp() + MAX_LEAD_NANOS
-                                && !posting.appliedMassCancelIds().contains(event.getRequestId())
-                                && isApplied(site, event.getRequestId()));
+                        .noneMatch(
+                                event -> isCovered(quota.requestId(), event) && isApplied(site, event.getRequestId()));
             }
         }
     }

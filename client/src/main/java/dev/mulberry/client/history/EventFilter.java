@@ -15,6 +15,7 @@ public enum EventFilter {
             "TOMBSTONE_REMOVED",
             "TARGET_CHECKED",
             "LOT_SIZE_SET",
+            "CUTOFFS_APPLIED",
             "QUOTA_REQUESTED",
             "TRANSFER",
             "PARK",

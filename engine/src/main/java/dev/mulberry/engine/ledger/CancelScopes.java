@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -13,6 +14,7 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.protocol.Protocol;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongLongConsumer;
 
@@ -71,21 +73,26 @@ public final class CancelScopes extends RequestRows {
     /** The latest mass cancel that this site logged for another site, and not for a client. */
     private static final int EARLY_COPY_ID = LAYOUT.addLong();
 
-    private static final MergedCopyCounts MERGED_COPY_COUNTS = new MergedCopyCounts(LAYOUT);
+    private static final int MERGED_COLUMNS = LAYOUT.addLongs(MergedMassCancels.SCOPE_COLUMN_COUNT);
+    private static final int UNLOGGED_COLUMNS = LAYOUT.addLongs(UnloggedMassCancels.SCOPE_COLUMN_COUNT);
     private static final LoggedWithdrawals LOGGED_WITHDRAWALS = new LoggedWithdrawals(LAYOUT);
 
     private final OriginLogs logs;
     private final Membership membership;
     private final int localSite;
+    private final MergedMassCancels merged;
+    private final UnloggedMassCancels unlogged;
 
     /** The highest of all {@link #SLOT_LIMITS}. */
     private final Scalar highestLimit;
 
-    CancelScopes(StateStore store, OriginLogs logs, Membership membership, int localSite) {
+    CancelScopes(StateStore store, OriginLogs logs, Membership membership, EngineSettings settings) {
         super(store, "cancelScopes", LAYOUT);
         this.logs = logs;
         this.membership = membership;
-        this.localSite = localSite;
+        localSite = settings.site();
+        merged = new MergedMassCancels(store, this, MERGED_COLUMNS, logs, membership, settings.maxLiveRows());
+        unlogged = new UnloggedMassCancels(table, UNLOGGED_COLUMNS, membership);
         highestLimit = store.createScalar("cancelScopes.highestLimit");
     }
 
@@ -125,16 +132,40 @@ public final class CancelScopes extends RequestRows {
         return slot != NOT_RECENT && table.get(scope, SLOT_LIMITS + slot) >= timestamp;
     }
 
-    /** Covers each log through {@code limit}, as far as it is imported, for a mass cancel that this site has neither logged nor imported. */
-    public void coverBeforeImport(int scope, long requestId, long limit) {
+    /**
+     * Covers each log, as far as it is imported, for a mass cancel that this site has neither logged nor imported.
+     *
+     * @param localLimit replaces {@code limit} in this site's log
+     * @param minTimestamp the earliest timestamp of another copy that this site may lack
+     */
+    public void coverBeforeImport(int scope, long requestId, long limit, long localLimit, long minTimestamp) {
+        long finalLimit = Long.MAX_VALUE;
+        boolean isRepeat = requestId == unlogged.getRequestId(scope);
+        if (isRepeat || limit > unlogged.getLimit(scope)) {
+            if (!isRepeat) {
+                finalizeUnloggedCutoffs(scope);
+            }
+            unlogged.setMassCancel(scope, requestId, limit);
+            finalLimit = minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS;
+        }
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            long timestamp = Math.min(site == localSite ? localLimit : limit, logs.getLastTimestamp(site));
+            if (timestamp > finalLimit) {
+                unlogged.raiseCutoff(scope, site, timestamp);
+            }
             // Only whether the origin is local matters.
+            raiseCutoff(scope, site, Math.min(timestamp, finalLimit), Sites.getFirstPeer(localSite), requestId);
+        }
+    }
+
+    private void finalizeUnloggedCutoffs(int scope) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
             raiseCutoff(
                     scope,
                     site,
-                    Math.min(limit, logs.getLastTimestamp(site)),
+                    unlogged.getCutoff(scope, site) - 1,
                     Sites.getFirstPeer(localSite),
-                    requestId);
+                    unlogged.getRequestId(scope));
         }
     }
 
@@ -187,6 +218,7 @@ public final class CancelScopes extends RequestRows {
      */
     public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
         long limit = computeLimit(origin, ageMillis);
+        unlogged.recordApplication(scope, requestId);
         // One with a lower limit does not cover the held postings, so their decision stays open.
         int slot = table.get(scope, FINAL_LIMIT) != 0 && limit < table.get(scope, SLOT_LIMITS) ? 1 : 0;
         if (slot == 0) {
@@ -196,7 +228,7 @@ public final class CancelScopes extends RequestRows {
             table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
         }
         int evictedSlot = findEarliestRecent(scope, slot);
-        countMissingCopies(scope, evictedSlot);
+        trackMerge(scope, evictedSlot);
         insertMassCancel(scope, origin, requestId, limit, slot, evictedSlot);
         coverKnownEvents(scope, origin, slot);
     }
@@ -206,16 +238,10 @@ public final class CancelScopes extends RequestRows {
         raiseCutoff(scope, localSite, Math.min(timestamp, logs.getLastTimestamp(localSite)), origin, requestId);
     }
 
-    /**
-     * Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy.
-     *
-     * @param appliedLimit the limit of the copy that this site applied first, or at most 0 if it is unknown
-     */
-    public void addRepeat(int scope, int origin, long requestId, long limit, long appliedLimit) {
+    /** Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy. */
+    public void addRepeat(int scope, int origin, long requestId, long limit) {
         recordCopy(scope, origin, requestId);
-        if (!hasRecentId(scope, requestId)) {
-            MERGED_COPY_COUNTS.addToCount(table, scope, origin, appliedLimit, -1);
-        }
+        merged.recordCopy(scope, origin, requestId);
         if (isProvisional(scope, requestId)) {
             table.set(scope, EARLIEST_LIMIT, Math.min(table.get(scope, EARLIEST_LIMIT), limit));
         }
@@ -286,8 +312,7 @@ public final class CancelScopes extends RequestRows {
 
     /** Raises the cut-off of {@code site} if a mass cancel covers its last event, and returns whether one does. */
     public boolean coverLastEvent(int scope, int site) {
-        boolean hasAppliedMerged =
-                scope != NO_ROW && MERGED_COPY_COUNTS.hasAppliedAll(table, scope, site, logs.getLastTimestamp(site));
+        boolean hasAppliedMerged = scope != NO_ROW && merged.checkAppliedAll(scope, site);
         return coverBySlots(scope, site, hasAppliedMerged ? RECENT_SLOT_COUNT : SLOT_COUNT);
     }
 
@@ -309,6 +334,9 @@ public final class CancelScopes extends RequestRows {
     }
 
     public long getCutoffId(int scope, int site) {
+        if (unlogged.getCutoff(scope, site) > getLoggedCutoff(scope, site)) {
+            return unlogged.getRequestId(scope);
+        }
         return table.get(
                 scope,
                 table.get(scope, PROVISIONAL_CUTOFFS + site) > table.get(scope, CUTOFFS + site)
@@ -322,12 +350,17 @@ public final class CancelScopes extends RequestRows {
 
     /** Returns the exclusive cut-off in the log of {@code site}, provisional or not. */
     long getCutoff(int scope, int site) {
+        return Math.max(getLoggedCutoff(scope, site), unlogged.getCutoff(scope, site));
+    }
+
+    private long getLoggedCutoff(int scope, int site) {
         return Math.max(table.get(scope, CUTOFFS + site), table.get(scope, PROVISIONAL_CUTOFFS + site));
     }
 
     boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
         return scope != NO_ROW
                 && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_CUTOFFS : CUTOFFS) + site)
+                        || (!onlyIfAcceptedHere && timestamp < unlogged.getCutoff(scope, site))
                         || (timestamp < table.get(scope, PROVISIONAL_CUTOFFS + site)
                                 && (!onlyIfAcceptedHere || findOrigin(scope, 0) == localSite)));
     }
@@ -344,12 +377,16 @@ public final class CancelScopes extends RequestRows {
             hasProvisionalCutoff |= table.get(scope, PROVISIONAL_CUTOFFS + site) != 0;
             isAcknowledged &= !isLoggingPeer(site) || hasImportedCopy(scope, site, 0);
         }
-        return isAcknowledged || !hasProvisionalCutoff;
+        return (isAcknowledged || !hasProvisionalCutoff) && !unlogged.awaitsImport(scope);
     }
 
     /** Makes the provisional cut-offs final, as far as the earliest copy reaches. */
     void finalizeCutoffs(int scope) {
         finalizeCutoffs(scope, table.get(scope, EARLIEST_LIMIT));
+        if (!unlogged.isApplied(scope)) {
+            finalizeUnloggedCutoffs(scope);
+        }
+        unlogged.clearScope(scope);
     }
 
     private void finalizeCutoffs(int scope, long limit) {
@@ -442,7 +479,7 @@ public final class CancelScopes extends RequestRows {
         return earliest;
     }
 
-    private void countMissingCopies(int scope, int evictedSlot) {
+    private void trackMerge(int scope, int evictedSlot) {
         if (table.get(scope, SLOT_IDS + evictedSlot) == 0) {
             return;
         }
@@ -451,12 +488,9 @@ public final class CancelScopes extends RequestRows {
         for (int slot = RECENT_SLOT_COUNT; slot < SLOT_COUNT; slot++) {
             mergedLimit = Math.max(mergedLimit, table.get(scope, SLOT_LIMITS + slot));
         }
-        MERGED_COPY_COUNTS.restartIfPaused(table, scope, limit - MAX_CLOCK_DIFFERENCE_NANOS, mergedLimit);
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (!hasImportedCopy(scope, site, evictedSlot)) {
-                MERGED_COPY_COUNTS.addToCount(table, scope, site, limit, 1);
-            }
-        }
+        long[] copyIndexes = new long[MAX_SITE_COUNT];
+        Arrays.setAll(copyIndexes, site -> table.get(scope, getCopyColumns(site) + evictedSlot));
+        merged.addMassCancel(scope, table.get(scope, SLOT_IDS + evictedSlot), limit, copyIndexes, mergedLimit);
     }
 
     private int getOrigins(int scope, int slot) {

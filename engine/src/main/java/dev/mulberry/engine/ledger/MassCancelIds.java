@@ -45,12 +45,7 @@ public final class MassCancelIds {
     }
 
     public boolean containsId(int accountId, long requestId, int instrumentId) {
-        return findLimit(accountId, requestId, instrumentId) != RecentTable.ABSENT;
-    }
-
-    /** Returns the limit that {@link #addId} was given, or {@link RecentTable#ABSENT}. */
-    public long findLimit(int accountId, long requestId, int instrumentId) {
-        return entries.find(RequestRows.packIds(accountId, instrumentId), requestId);
+        return entries.find(RequestRows.packIds(accountId, instrumentId), requestId) != RecentTable.ABSENT;
     }
 
     /** Returns false if no mass cancel of the account with {@code requestId} has been evicted. */
@@ -63,11 +58,11 @@ public final class MassCancelIds {
         return isInFilter || evictedIds.containsId(accountId, requestId);
     }
 
-    public void addId(int accountId, long requestId, int instrumentId, long limit) {
+    public void addId(int accountId, long requestId, int instrumentId) {
         if (entries.getCount() == capacity) {
             evictId(RequestRows.unpackAccountId(entries.getOldestFirstKey()), entries.getOldestSecondKey());
         }
-        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, Math.max(0, limit), /* time= */ 0);
+        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, /* value= */ 0, /* time= */ 0);
     }
 
     private void evictId(int accountId, long requestId) {

@@ -42,7 +42,7 @@ public record ShardState(
         Controls controls = new Controls(store);
         Transitions transitions = new Transitions(store, controls);
         Escrow escrow = new Escrow(store, postings, transitions, site);
-        CancelScopes cancelScopes = new CancelScopes(store, logs, membership, site);
+        CancelScopes cancelScopes = new CancelScopes(store, logs, membership, settings);
         WorkBudget budget = new WorkBudget();
         return new ShardState(
                 settings,

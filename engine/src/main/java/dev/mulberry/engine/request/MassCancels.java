@@ -127,8 +127,13 @@ public final class MassCancels {
     void coverBeforeImport(Request request, long acceptanceTimestamp) {
         int scope = withdrawals.findOrCreateScope(request.accountId, request.instrumentId);
         long limit = acceptanceTimestamp + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
-        scopes.coverBeforeImport(scope, request.requestId, limit);
-        coverLocalEvents(request, state.clock().findMaxTimestampAt(limit));
+        scopes.coverBeforeImport(
+                scope,
+                request.requestId,
+                limit,
+                state.clock().findMaxTimestampAt(limit),
+                findEarliestMissingCopy(acceptanceTimestamp, request.requestId));
+        sweep.startSweep(request.accountId);
     }
 
     boolean needsEarlyWithdrawal(int accountId, long timestamp) {
@@ -229,8 +234,7 @@ public final class MassCancels {
 
     private void addCopy(int scope, int origin, long requestId, long ageMillis) {
         if (datesFromEarliestCopy()) {
-            long appliedLimit = ids.findLimit(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
-            scopes.addRepeat(scope, origin, requestId, computeLocalLimit(origin, ageMillis), appliedLimit);
+            scopes.addRepeat(scope, origin, requestId, computeLocalLimit(origin, ageMillis));
         } else {
             scopes.addCopy(scope, origin, requestId, ageMillis);
         }
@@ -244,8 +248,7 @@ public final class MassCancels {
      * Returns the earliest timestamp of a copy that this site may lack. An id that is the current time in microseconds has no earlier copy.
      * A result that is too high only cancels postings that could have been held.
      */
-    private long findEarliestMissingCopy(int origin, long requestId) {
-        long copyTimestamp = state.logs().getLastTimestamp(origin);
+    private long findEarliestMissingCopy(long copyTimestamp, long requestId) {
         long importedTimestamp = copyTimestamp;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             if (site != state.getLocalSite()
@@ -258,13 +261,17 @@ public final class MassCancels {
 
     private void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
         if (datesFromEarliestCopy()) {
-            scopes.addPossibleRepeat(scope, origin, requestId, ageMillis, findEarliestMissingCopy(origin, requestId));
+            scopes.addPossibleRepeat(
+                    scope,
+                    origin,
+                    requestId,
+                    ageMillis,
+                    findEarliestMissingCopy(state.logs().getLastTimestamp(origin), requestId));
             scopes.coverLocalEvents(scope, origin, requestId, computeLocalLimit(origin, ageMillis));
         } else {
             scopes.addMassCancel(scope, origin, requestId, ageMillis);
         }
-        long limit = datesFromEarliestCopy() ? scopes.computeLimit(origin, ageMillis) : 0;
-        ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), limit);
+        ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
     }
 
     /** A session that outlives an upgrade repeats a mass cancel of the older rules, which keeps its meaning. */
