@@ -22,6 +22,9 @@ final class RestrictionNumbers {
     /** The time of the command that ended the restriction {@link #dueNumber} at this site. */
     private long endWallNanos = NOT_ENDED;
 
+    /** Whether {@link #dueNumber} was given again while it was in force, as by an operator who gives the next one on both sides. */
+    private boolean repeated;
+
     int getHighestNumber() {
         return highestNumber;
     }
@@ -38,12 +41,15 @@ final class RestrictionNumbers {
     /** A restriction without a positive {@code number} is never taken for a repeat. */
     void onAdded(int number, long version, long wallNanos) {
         if (number > 0 && number <= highestNumber) {
+            repeated |= number == dueNumber && endWallNanos == NOT_ENDED;
             return;
         }
         inForce = true;
         highestNumber = Math.max(number, highestNumber);
         highestNumberVersion = version;
-        if (number <= 0 || endWallNanos == NOT_ENDED || wallNanos >= endWallNanos - 2 * ClockGuard.MAX_OFFSET_NANOS) {
+        long marginNanos = repeated ? 0 : 2 * ClockGuard.MAX_OFFSET_NANOS;
+        if (number <= 0 || endWallNanos == NOT_ENDED || wallNanos >= endWallNanos - marginNanos) {
+            repeated = false;
             dueNumber = highestNumber;
             dueVersion = version;
             endWallNanos = NOT_ENDED;

@@ -138,7 +138,16 @@ class MissedChangeScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("a close during an earlier one counts as its repeat, and clocks may differ by 1 s")
+    @ExpectedToFail("by the clocks, site c resumed before the close at site a, and so missed it")
+    void briefCloseOnBothSidesRunsOnceWhateverTheClockOffsets() {
+        setClockOffset("a", 450);
+        setClockOffset("c", -450);
+        runForMillis(3_000);
+
+        assertThat(isSecondCloseRunAtTheHeal(List.of("a", "c"), 500)).isFalse();
+    }
+
+    @Test
     void briefCloseOnBothSidesRunsOnceAfterAMissedResume() {
         assertThat(isSecondCloseRunAtTheHeal(List.of("a", "c"), 500)).isFalse();
     }
