@@ -9,9 +9,14 @@ The backlog of a heal had the same effect.
 Sending a cancel for each known remote order was the first idea, but the order can itself be in a backlog.
 
 **A regression.** The first version overtook the tombstones with which a mass cancel withdraws its session's unanswered requests at other sites. Such a request then started
-after its site had logged the mass cancel, in about 1 of 200 seeds. A mass cancel is now not sent ahead while the receiver lacks a tombstone of its account, so that case is still open. Checking only its own
+after its site had logged the mass cancel, in about 1 of 200 seeds. The next version did not send a mass cancel ahead while the receiver lacked a tombstone of its account, so the account's orders traded again. Checking only its own
 tombstones failed in one seed, where an earlier mass cancel had named the request.
-Sending the tombstones in the same message would close it, and was not attempted.
+
+**Fix of that.** Such a mass cancel is sent with a flag, and the receiver ends its targets [without logging a copy](unlogged-mass-cancel.md). The tombstones were being sent ahead
+as cancels already, and now keep their targets from starting. Sending them in the same message would not do: the third site could import the receiver's copy without them.
+
+**A cancel-on-disconnect** was not sent ahead at all, as an independent tester (a model) saw in the code. A site now sends the cut-off of each unacknowledged `ACCOUNT_WITHDRAWN` event
+in the receiver's log. That is exact, so the receiver needs no copy. It takes six columns per scope.
 
 **Tests.** `EarlyCancelTest`. A scenario in which a site must not hear of a mass cancel now drops this message too, and the simulator dates such a copy from its source.
 

@@ -10,7 +10,7 @@ disabled dealer as it imported it.
 
 **Fix.** Whatever its number, each close and disable also gives every shard a cut-off at the time when it was given (`OperatorCutoffs`).
 Two valid clocks differ by up to 1 s. So a site ends its own requests through 1 s after that time, but none that it accepts after it has
-the change. It stops other sites' postings through 1 s before that time, including those that it imports later.
+the change. It stops [the same postings of other sites](posting-just-before-missed-disable.md), including those that it imports later.
 
 Cut-offs alone would be simpler, but a site that missed the close altogether would keep the orders that it accepted after it, which the
 matching rules exclude. A cut-off at the resume would end the next day's orders whenever both sides close and one resumes later. So the

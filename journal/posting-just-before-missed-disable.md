@@ -8,12 +8,12 @@ Site a imported the posting and filled it.
 **Cause.** The [cut-off](missed-change-with-equal-number.md) covers other sites' postings only through 1 s before the change, because a later
 one might follow its end.
 
-**Fix.** The end extends that cut-off through 1 s after the change, but not past 1 s before the end itself.
+**First fix.** The end extended that cut-off through 1 s after the change, but not past 1 s before the end itself. A disable of under 2 s left a gap,
+because a site with a slower clock gives the same timestamp to a posting that follows the enable. A site without a valid clock also capped the cut-off at its last event.
 
-**Test.** `MissedChangeScenarioTest.operatorsSiteDoesNotFillAPostingFromJustBeforeTheChange`.
+**Fix.** A site logs `CUTOFFS_APPLIED`, with the change's site and sequence number, before its first posting that follows a disable or a close that cancels postings.
+Every site covers the postings before that event, through 1 s after the change: exactly those that their own site ends. The second cut-off at the end is gone.
 
-**Cost.** One field in the cut-off command, and one more such command per enable, or resume of a close that cancels postings.
+**Tests.** `OperatorCutoffTest`, and `MissedChangeScenarioTest.operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable`.
 
-**Open.** A disable that lasts under 2 s leaves part of that second uncovered until the posting's own site cancels it
-(`operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable`). A site with a slower clock gives the same timestamp to a posting that
-follows the enable, which must stay live. Telling them apart needs events that name the changes they follow, which was not attempted.
+**Cost.** One event type from rules version 5, and a row per disabled account and operator's site.

@@ -16,9 +16,12 @@ show that it was still closed when the other site ran the close.
 
 **Cost.** The rule compares two sites' clocks.
 
-**Open.** If c resumes no later than 1 s after the other side's close, that close still runs at the heal
-(`MissedChangeScenarioTest.briefCloseOnBothSidesRunsOnceAfterAMissedResume`). The same changes and times result if c's operator only repeated
-the first close, and a site with a slower clock closed after c had resumed. That close must run.
+**Second fix.** If c resumed no later than 1 s after the other side's close, that close still ran at the heal. The margin is now dropped if the
+restriction was given again while it was in force: that is a change on both sides, and its [cut-off](missed-change-with-equal-number.md) ends whatever preceded it
+(`MissedChangeScenarioTest.briefCloseOnBothSidesRunsOnceAfterAMissedResume`).
+
+**Open.** The close still runs if, by the two clocks, c resumed before it (`briefCloseOnBothSidesRunsOnceWhateverTheClockOffsets`). The same changes with the same times
+result from exact clocks if c's operator only repeated the first close and resumed, and the other side closed afterwards. That close was missed, and must run.
 
 The checker's exemption has no margin of 1 s, because it compares event timestamps, which can differ by as much from the commands' times.
 `MissedChangeScenarioTest.missedCloseIsSkippedOnlyIfTheEarlierOneOutlastedItByOneSecond` checks the margin.

@@ -9,9 +9,11 @@ of that order, which then started at c.
 as few as 256 in the simulator. Cancels of unknown targets fill that table during a cut. Raising the bound shifts the seed, which shows that
 it reached the bound; the test shows the rest.
 
-**Fix.** Withdrawals may use twice that bound. **Open:** beyond it they are still skipped, and the mass cancel is accepted. Answering it
-with `OUTCOME_UNKNOWN` has not been tried.
+**Fix.** Withdrawals may use twice that bound. Beyond it they are refused, and the mass cancel runs but gets `OUTCOME_UNKNOWN`, which the library retries.
 
-**Test.** `WithdrawalLimitTest`; its second case is expected to fail.
+That exposed a wider fault. A client sends its withdrawals before the mass cancel, and the gateway tied a withdrawal only to a mass cancel that it already had. So a
+withdrawal that was refused for a nearly full disk or a memory limit was dropped, and the mass cancel accepted. The next copy of the mass cancel now inherits its withdrawals' outcome.
+
+**Tests.** `WithdrawalLimitTest` and `CancelRefusalTest.massCancelIsNotAcceptedUntilItsWithdrawalIs`.
 
 **Cost.** Rules version 5. The table can grow to twice its size.
