@@ -11,7 +11,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.simulator.check.MissedChangeChecker;
+import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Message;
@@ -94,7 +94,7 @@ final class ShippingBenchmark {
 
     private List<Client> startCluster() {
         cluster.getNodes().forEach(SimulatedNode::start);
-        Operator operator = new Operator(cluster, 0, new MissedChangeChecker());
+        Operator operator = new Operator(cluster, 0, new OperatorCommands(cluster.getScheduler(), cluster::getNodes));
         CompletableFuture<String> loaded = operator.addInstruments(POPULATION.instrumentCount())
                 .thenCompose(_ -> operator.addAccounts(POPULATION.traderCount()));
         scheduler.runUntil(loaded::isDone, Duration.ofMinutes(1));

@@ -15,6 +15,9 @@ class SchemaVersion3Test {
                 .isNotPositive();
         assertThat(decodeMessage(new RequestStatusDecoder(), 33).archivedThroughTimestamp())
                 .isNotPositive();
+        assertThat(decodeMessage(new PostDecoder(), 65).replacedRequestId()).isNotPositive();
+        assertThat(decodeMessage(new OrderDecoder(), 70).replacedTimestamp()).isNotPositive();
+        assertThat(decodeMessage(new RequestRejectedDecoder(), 9).earlierCopy()).isEqualTo(EarlierCopy.NULL_VAL);
     }
 
     /** Decodes a block of zeros that is followed by the length of an empty text. */

@@ -75,6 +75,7 @@ public final class Simulation {
         Recorder recorder = new Recorder(scheduler, traceOutput);
         checkers = new Checkers(settings, scheduler, recorder);
         cluster = new Cluster(settings, scheduler, recorder, shard -> List.of(checkers.createReplicaObserver(shard)));
+        checkers.setNodes(cluster::getNodes);
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));
     }
 
@@ -161,7 +162,7 @@ public final class Simulation {
 
     public Operator getOperator(String siteName) {
         return operatorsBySite.computeIfAbsent(
-                NodeId.parseSiteName(siteName), site -> new Operator(cluster, site, checkers.getMissedChangeChecker()));
+                NodeId.parseSiteName(siteName), site -> new Operator(cluster, site, checkers.getOperatorCommands()));
     }
 
     /**

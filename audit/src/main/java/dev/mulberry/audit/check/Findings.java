@@ -48,6 +48,7 @@ public final class Findings {
         new DeadlineCheck(shard, this, tracesById).checkFills();
         MassCancelCheck.checkAges(shard.history(), this, tracesById);
         MassCancelCheck.checkDeferrals(shard, this, tracesById);
+        EarlyCopyCheck.checkCopies(shard, this, tracesById);
         new OperatorCheck(this).checkCloses(shard.history(), tracesById);
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
         new ReasonCheck(shard, haltedInstrumentIds, this).checkReasons(tracesById.values());

@@ -6,6 +6,7 @@ import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.RequestIdOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -185,7 +186,8 @@ final class MassCancelCheck implements SiteReplay.Listener {
         RequestName name = new RequestName(
                 massCancel.event().accountId(), massCancel.event().requestId());
         long acceptanceTimestamp = computeAcceptanceTimestamp(massCancel.event());
-        if (start.event().requestId() > name.requestId()) {
+        if (start.event().type().equals("POSTED")
+                && RequestIdOrder.isEarlier(name.requestId(), start.event().requestId())) {
             // A site that has applied a repeat first resumes a held posting once it has applied the earlier copy.
             acceptanceTimestamp = earliestTimestampsByMassCancel.getOrDefault(name, acceptanceTimestamp);
         }
@@ -252,7 +254,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
         return event.eventId().origin() == site;
     }
 
-    private static long computeAcceptanceTimestamp(HistoryEvent massCancel) {
+    static long computeAcceptanceTimestamp(HistoryEvent massCancel) {
         return massCancel.timestamp()
                 - TimeUnit.MILLISECONDS.toNanos(massCancel.book().ageMillis());
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MassCancelCheckTest extends CheckFixture {
@@ -103,6 +104,31 @@ class MassCancelCheckTest extends CheckFixture {
 
         assertThat(builder.findViolatedRules())
                 .isEqualTo(ageMillis < 9400 ? List.of(Rule.MASS_CANCEL_SPARES_LATER_ONES) : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, false, 400, true",
+        "0, false, 390, false",
+        "0, false, 0, false",
+        "0, true, 0, true",
+        "3000, false, 0, true"
+    })
+    void detectsEarlyCopyThatHasLostItsAgeUnlessTheClientMayHaveSentIt(
+            int acceptanceDelayMillis, boolean reconnects, int ageMillis, boolean valid) {
+        long requestId = 1000;
+        builder.sendRequest(builder.dealer, SITE_A, new MassCancel(requestId, RecordBuilder.BOND));
+        builder.addRepeatedMassCancel(SITE_A, requestId, 0);
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(acceptanceDelayMillis);
+        builder.dealer.observations().add(new Observation.MassCancelAccepted(++builder.nowNanos, requestId));
+        if (reconnects) {
+            builder.dealer.observations().add(new Observation.Connected());
+        }
+        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
+        builder.addRepeatedMassCancel(SITE_B, requestId, ageMillis);
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(valid ? List.of() : List.of(Rule.MASS_CANCEL_SPARES_LATER_ONES));
     }
 
     @Test

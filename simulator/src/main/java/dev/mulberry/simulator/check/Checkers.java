@@ -16,8 +16,10 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Connects the safety checkers to the replicas and the clients of one simulation. */
@@ -31,25 +33,41 @@ public final class Checkers {
     private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
-    private final OperatorChangeChecker operatorChangeChecker = new OperatorChangeChecker();
-    private final MissedChangeChecker missedChangeChecker = new MissedChangeChecker();
+    private final ClockOffsets clockOffsets;
+    private final MassCancelAgeChecker massCancelAgeChecker;
+    private final OperatorCommands operatorCommands;
+    private final OperatorChangeChecker operatorChangeChecker;
+    private final MissedChangeChecker missedChangeChecker;
+    private final RepeatedChangeChecker repeatedChangeChecker;
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
     private final Recorder recorder;
+    private Supplier<List<SimulatedNode>> nodes = List::of;
 
     public Checkers(ClusterSettings settings, Scheduler scheduler, Recorder recorder) {
         this.settings = settings;
         this.scheduler = scheduler;
         this.recorder = recorder;
+        clockOffsets = new ClockOffsets(scheduler, () -> nodes.get());
+        massCancelAgeChecker = new MassCancelAgeChecker(clockOffsets);
+        operatorCommands = new OperatorCommands(scheduler, () -> nodes.get());
+        operatorChangeChecker = new OperatorChangeChecker(operatorCommands, clockOffsets, scheduler);
+        missedChangeChecker = new MissedChangeChecker(operatorCommands, clockOffsets);
+        repeatedChangeChecker = new RepeatedChangeChecker(operatorCommands, clockOffsets, logs);
+    }
+
+    /** The cluster is created after its checkers. */
+    public void setNodes(Supplier<List<SimulatedNode>> nodes) {
+        this.nodes = nodes;
     }
 
     public CommittedLogs getLogs() {
         return logs;
     }
 
-    public MissedChangeChecker getMissedChangeChecker() {
-        return missedChangeChecker;
+    public OperatorCommands getOperatorCommands() {
+        return operatorCommands;
     }
 
     public ShardService createReplicaObserver(Shard shard) {
@@ -94,8 +112,10 @@ public final class Checkers {
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
         matchingChecker.recordRequest(tracked);
-        withdrawalChecker.recordSend(
-                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()), scheduler.getWallNanos());
+        RequestKey request =
+                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId());
+        withdrawalChecker.recordSend(request);
+        massCancelAgeChecker.recordSend(request, scheduler.getWallNanos());
         deadlineChecker.recordRequest(tracked);
     }
 
@@ -119,21 +139,28 @@ public final class Checkers {
             }
             withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
-            operatorChangeChecker.checkApplication(
-                    getViewKey(), shard.getShardId(), origin, runningHash, event, engine);
+            operatorChangeChecker.checkApplication(getViewKey(), origin, runningHash, event, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
         }
 
         @Override
         public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
             if (targetRequestId == 0) {
-                withdrawalChecker.recordDeferral(
-                        getViewKey(), new RequestKey(accountId, requestId), instrumentId, shard.getEngine());
+                RequestKey request = new RequestKey(accountId, requestId);
+                withdrawalChecker.recordDeferral(getViewKey(), request, instrumentId, shard.getEngine());
+                massCancelAgeChecker.recordDeferral(getViewKey(), request);
             }
         }
 
         @Override
+        public void onRequestApplied() {
+            massCancelAgeChecker.recordRequestEnd();
+        }
+
+        @Override
         public void onEntryWork(int inputCount, long rowCount) {
+            massCancelAgeChecker.checkLastCopy();
+            operatorChangeChecker.recordEntry(getViewKey(), shard.getEngine());
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }
 
@@ -157,6 +184,7 @@ public final class Checkers {
         @Override
         public long poll(long nowNanos) {
             if (shard.isLeader()) {
+                clockOffsets.sampleClocks();
                 deadlineChecker.recordWallReading(
                         shard.getLoopContext().getTimeSource().getWallNanos(), scheduler.getWallNanos());
             }
@@ -169,8 +197,12 @@ public final class Checkers {
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
-            operatorChangeChecker.checkCommit(getViewKey(), committed, shard.getEngine());
-            missedChangeChecker.checkCommit(committed, shard, scheduler.getWallNanos());
+            operatorCommands.recordCommit(getViewKey(), shard);
+            operatorChangeChecker.checkCommit(getViewKey(), committed, shard);
+            missedChangeChecker.checkCommit(
+                    getViewKey(), committed, shard.getEngine().getRulesVersion(), scheduler.getWallNanos());
+            repeatedChangeChecker.checkCommit(getViewKey(), committed, shard);
+            massCancelAgeChecker.checkCommit(getViewKey(), committed);
             escrowChecker.checkCommit(committed);
             deadlineChecker.checkCommit(
                     committed,

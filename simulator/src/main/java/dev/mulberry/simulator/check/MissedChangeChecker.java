@@ -5,90 +5,54 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.node.reference.Account;
-import dev.mulberry.node.reference.ReferenceData;
-import dev.mulberry.node.reference.RestrictionVersion;
-import dev.mulberry.node.shard.Shard;
-import dev.mulberry.simulator.runtime.Cluster;
-import dev.mulberry.simulator.runtime.SimulatedNode;
-import java.util.ArrayList;
-import java.util.Comparator;
+import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
  * Checks that a site which has a close or disable fills nothing that was accepted before the operator sent it. It uses the operator's
  * commands and the true time, and so does not depend on how the sites number the changes.
  */
-public final class MissedChangeChecker {
-    private static final int FIRST_RULES_VERSION = 5;
-    private static final int ALL_ACCOUNTS = -1;
+final class MissedChangeChecker {
     private static final long MAX_OFFSET_NANOS = 500_000_000;
 
-    private record Change(int site, int sequence, long sendNanos, int accountId, boolean coversPostings) {}
+    private record Start(int site, long trueWallNanos, long timestamp, boolean isPosting) {}
 
-    private record Start(int site, long trueWallNanos, long timestamp) {}
-
-    private final List<Change> changes = new ArrayList<>();
     private final Map<RequestKey, Start> starts = new HashMap<>();
+    private final OperatorCommands commands;
+    private final ClockOffsets clockOffsets;
 
-    /** Returns the action that records the command's success. A command at a site with a faulty clock is not checked. */
-    public Runnable beginCommand(Cluster cluster, int site, String command, List<List<String>> rows) {
-        boolean isClose = command.equals("close");
-        if (!(isClose || command.equals("accounts.disable")) || !hasValidClocks(cluster, site)) {
-            return () -> {};
-        }
-        List<String> arguments = rows.getFirst();
-        long sendNanos = cluster.getScheduler().getWallNanos();
-        return () -> cluster.getNodes(site).stream()
-                .filter(SimulatedNode::isRunning)
-                .map(node -> node.getNode().getContext().getReferenceData())
-                .max(Comparator.comparingLong(ReferenceData::getVersion))
-                .filter(_ -> hasValidClocks(cluster, site))
-                .ifPresent(data -> {
-                    Account account = isClose ? null : data.findAccount(arguments.getFirst());
-                    changes.add(new Change(
-                            site,
-                            getSequence(data, site),
-                            sendNanos,
-                            account == null ? ALL_ACCOUNTS : account.id(),
-                            !isClose || arguments.contains("cancel-postings")));
-                });
+    MissedChangeChecker(OperatorCommands commands, ClockOffsets clockOffsets) {
+        this.commands = commands;
+        this.clockOffsets = clockOffsets;
     }
 
-    void checkCommit(CommittedEvent committed, Shard shard, long trueWallNanos) {
+    void checkCommit(ViewKey view, CommittedEvent committed, int rulesVersion, long trueWallNanos) {
         Event event = committed.event();
         RequestKey request = new RequestKey(event.getAccountId(), event.getRequestId());
-        if (RequestChecker.isStart(event) && shard.getEngine().getRulesVersion() >= FIRST_RULES_VERSION) {
-            starts.put(request, new Start(committed.id().origin(), trueWallNanos, event.getTimestamp()));
+        if (RequestChecker.isStart(event) && rulesVersion >= OperatorChangeChecker.FIRST_RULES_VERSION) {
+            starts.put(
+                    request,
+                    new Start(view.site(), trueWallNanos, event.getTimestamp(), event.getType() == EventType.POSTED));
         }
-        ReferenceData data = shard.getNodeContext().getReferenceData();
-        // A replacement does not run the changes that had ended when it started.
-        if (event.getType() != EventType.FILL
-                || committed.getIncarnation() > 0
-                || shard.getEngine().getControlVersion() < data.getVersion()) {
+        if (event.getType() != EventType.FILL) {
             return;
         }
         RequestKey posting = new RequestKey(event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID));
-        for (Change change : changes) {
-            if (getSequence(data, change.site()) >= change.sequence()) {
+        for (OperatorCommand change : commands.getChanges()) {
+            if (!change.hasFailed && change.isIncludedIn(commands.getAppliedVersion(view))) {
                 checkNotCovered(committed, request, change);
-                if (change.coversPostings()) {
-                    checkNotCovered(committed, posting, change);
-                }
+                checkNotCovered(committed, posting, change);
             }
         }
     }
 
-    /** Another site's posting is covered only if its timestamp is earlier whatever the clocks' offsets. Its own site ends the rest. */
-    private void checkNotCovered(CommittedEvent fill, RequestKey target, Change change) {
+    private void checkNotCovered(CommittedEvent fill, RequestKey target, OperatorCommand change) {
         Start start = starts.get(target);
-        if (start != null && (change.accountId() == ALL_ACCOUNTS || change.accountId() == target.accountId())) {
+        if (start != null && change.scope.coversRequest(target.accountId(), start.isPosting())) {
             require(
-                    start.site() == fill.id().origin()
-                            ? start.trueWallNanos() >= change.sendNanos()
-                            : start.timestamp() >= change.sendNanos() - 3 * MAX_OFFSET_NANOS,
+                    start.trueWallNanos() >= change.sendNanos
+                            || (start.site() != fill.id().origin() && mayFollowEnd(start, change)),
                     "%s fills %s, which was accepted before %s",
                     fill,
                     target,
@@ -96,13 +60,13 @@ public final class MissedChangeChecker {
         }
     }
 
-    private static boolean hasValidClocks(Cluster cluster, int site) {
-        return cluster.getNodes(site).stream()
-                .allMatch(node -> Math.abs(node.getClock().getOffsetNanos()) <= MAX_OFFSET_NANOS);
-    }
-
-    private static int getSequence(ReferenceData data, int site) {
-        RestrictionVersion version = data.getRestrictionVersion();
-        return site == 0 ? version.sequenceA() : site == 1 ? version.sequenceB() : version.sequenceC();
+    /** Returns whether a posting is stamped under 1 s before the end of {@code change}. That needs a change shorter than the required 2 s. */
+    private boolean mayFollowEnd(Start start, OperatorCommand change) {
+        long minOffsetNanos = Math.max(
+                -MAX_OFFSET_NANOS,
+                clockOffsets.computeRangeSince(change.sendNanos).minNanos());
+        return commands.findEnds(change)
+                .anyMatch(end -> start.timestamp() + OperatorChangeChecker.MAX_CLOCK_DIFFERENCE_NANOS
+                        >= Math.max(change.sendNanos, end.sendNanos) + minOffsetNanos);
     }
 }

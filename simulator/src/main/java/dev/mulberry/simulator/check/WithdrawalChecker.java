@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.RequestIdOrder;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ final class WithdrawalChecker {
     private static final long MAX_LEAD_NANOS = 1_000_000_000;
 
     /** An age is rounded down to a millisecond at each of the two sites that a copy can be sent ahead to. */
-    private static final long MAX_AGE_ROUNDING_NANOS = 2_100_000;
+    static final long MAX_AGE_ROUNDING_NANOS = 2_100_000;
 
     /** Under earlier rules a deferred mass cancel dates from its event. */
     private static final int DEFERRAL_AGE_RULES_VERSION = 5;
@@ -64,14 +65,13 @@ final class WithdrawalChecker {
 
     private record Copy(long timestamp, long ageMillis, long acceptanceTimestamp) {}
 
-    private record Start(View view, long sequence, long timestamp) {}
+    private record Start(View view, long sequence, long timestamp, boolean isPosting) {}
 
     private final Map<ViewKey, View> views = new HashMap<>();
     private final Map<RequestKey, Start> starts = new HashMap<>();
     private final Map<MassCancel, Long> firstSequencesByMassCancel = new HashMap<>();
     private final Map<RequestKey, Long> acceptanceSequences = new HashMap<>();
     private final Map<RequestKey, Long> sendSequences = new HashMap<>();
-    private final Map<RequestKey, Long> sendNanosByRequest = new HashMap<>();
     private final Map<MassCancel, Set<Copy>> copiesByMassCancel = new HashMap<>();
     private final Set<MassCancel> deferredMassCancels = new HashSet<>();
 
@@ -85,8 +85,7 @@ final class WithdrawalChecker {
         this.requests = requests;
     }
 
-    void recordSend(RequestKey request, long trueWallNanos) {
-        sendNanosByRequest.putIfAbsent(request, trueWallNanos);
+    void recordSend(RequestKey request) {
         sendSequences.putIfAbsent(request, ++sequence);
     }
 
@@ -131,7 +130,7 @@ final class WithdrawalChecker {
         Event event = committed.event();
         RequestKey key = new RequestKey(event.getAccountId(), event.getRequestId());
         if (RequestChecker.isStart(event)) {
-            starts.put(key, new Start(view, ++sequence, event.getTimestamp()));
+            starts.put(key, new Start(view, ++sequence, event.getTimestamp(), event.getType() == EventType.POSTED));
             checkNotCovered(view, key, key.accountId(), committed);
         }
         switch (event.getType()) {
@@ -152,12 +151,9 @@ final class WithdrawalChecker {
 
         Deferral deferral = view.deferralsByMassCancel.get(massCancel);
         long deferralNanos = deferral == null ? 0 : engine.getShardTimeNanos() - deferral.shardNanos();
-        if (deferral != null && !deferral.mayHaveClientAge()) {
-            long sendNanos = sendNanosByRequest.getOrDefault(
-                    new RequestKey(event.getAccountId(), event.getRequestId()), trueWallNanos);
-            long maxAgeNanos = deferral.wallNanos() == HybridTimestamp.UNSTAMPED
-                    ? Math.max(deferralNanos, event.getTimestamp() - sendNanos + TimestampChecker.MAX_ERROR_NANOS)
-                    : Math.max(event.getTimestamp(), engine.getEntryWallNanos()) - deferral.wallNanos();
+        // MassCancelAgeChecker bounds every other age.
+        if (deferral != null && !deferral.mayHaveClientAge() && deferral.wallNanos() != HybridTimestamp.UNSTAMPED) {
+            long maxAgeNanos = Math.max(event.getTimestamp(), engine.getEntryWallNanos()) - deferral.wallNanos();
             require(
                     event.getTimestamp() - acceptanceTimestamp <= Math.max(0, maxAgeNanos),
                     "the age of %s exceeds its deferral of %d ns",
@@ -205,13 +201,15 @@ final class WithdrawalChecker {
     /** A site that has applied a repeat first resumes a held posting once it has applied the earlier copy. */
     private boolean isWithinLimit(View view, MassCancel massCancel, RequestKey target) {
         Start start = getStart(target);
-        boolean mayBeHeld = massCancel.accountId() != ALL_ACCOUNTS && target.requestId() > massCancel.requestId();
+        boolean mayBeHeld = massCancel.accountId() != ALL_ACCOUNTS
+                && start.isPosting()
+                && RequestIdOrder.isEarlier(massCancel.requestId(), target.requestId());
         return view.sourcesByMassCancel.getOrDefault(massCancel, Set.of()).stream()
                 .limit(mayBeHeld ? Long.MAX_VALUE : 1)
                 .allMatch(copy -> start.timestamp() - copy.timestamp() <= computeMaxLeadNanos(massCancel, copy, start));
     }
 
-    private static long computeAcceptanceTimestamp(Event massCancel) {
+    static long computeAcceptanceTimestamp(Event massCancel) {
         return massCancel.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(massCancel.get(EventField.AGE_MILLIS));
     }
 

@@ -5,7 +5,7 @@ import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.AccountRole;
-import dev.mulberry.simulator.check.MissedChangeChecker;
+import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import java.time.Duration;
@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** An operator's session at one site. Commands are idempotent, so a failed one is repeated until it succeeds. */
@@ -22,13 +23,13 @@ public final class Operator {
     private final Cluster cluster;
     private final SessionDriver driver;
     private final int site;
-    private final MissedChangeChecker checker;
+    private final OperatorCommands commands;
     private int pendingCommandCount;
 
-    public Operator(Cluster cluster, int site, MissedChangeChecker checker) {
+    public Operator(Cluster cluster, int site, OperatorCommands commands) {
         this.cluster = cluster;
         this.site = site;
-        this.checker = checker;
+        this.commands = commands;
         driver = new SessionDriver(cluster, site, ReferenceData.INITIAL_OPERATOR_NAME, SessionListener.NONE);
     }
 
@@ -91,11 +92,11 @@ public final class Operator {
     }
 
     private void attemptCommand(String command, List<List<String>> rows, CompletableFuture<String> result) {
-        Runnable successRecorder = checker.beginCommand(cluster, site, command, rows);
+        Consumer<Boolean> outcomeRecorder = commands.beginAttempt(site, command, rows);
         var _ = driver.sendQuery(Queries.runOperatorCommand(command, rows)).whenComplete((answer, failure) -> {
+            outcomeRecorder.accept(failure == null);
             if (failure == null) {
                 cluster.getRecorder().recordOccurrence("operator." + command, answer);
-                successRecorder.run();
                 pendingCommandCount--;
                 result.complete(answer);
             } else {

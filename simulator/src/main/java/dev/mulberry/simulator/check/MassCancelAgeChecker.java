@@ -1,0 +1,85 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the ages on which {@link WithdrawalChecker} relies. No copy of a mass cancel dates from before the client sent it, and a copy
+ * that no client sent to its site dates from another site's.
+ */
+final class MassCancelAgeChecker {
+    private record MassCancelKey(int shard, RequestKey request) {}
+
+    private record Deferral(ViewKey view, RequestKey request) {}
+
+    private final Map<RequestKey, Long> sendNanosByRequest = new HashMap<>();
+    private final Map<MassCancelKey, List<Long>> acceptanceTimestamps = new HashMap<>();
+    private final Set<Deferral> deferrals = new HashSet<>();
+    private final ClockOffsets clockOffsets;
+
+    /** The last event, if it is a copy with its own acceptance time. The engine must next report the end of a client's command. */
+    private @Nullable CommittedEvent unexplainedCopy;
+
+    MassCancelAgeChecker(ClockOffsets clockOffsets) {
+        this.clockOffsets = clockOffsets;
+    }
+
+    void recordSend(RequestKey request, long trueWallNanos) {
+        sendNanosByRequest.putIfAbsent(request, trueWallNanos);
+    }
+
+    void recordDeferral(ViewKey view, RequestKey request) {
+        deferrals.add(new Deferral(view, request));
+    }
+
+    void recordRequestEnd() {
+        unexplainedCopy = null;
+    }
+
+    /** Call it at the end of each entry. */
+    void checkLastCopy() {
+        require(unexplainedCopy == null, "the early copy %s does not date from another site's copy", unexplainedCopy);
+    }
+
+    void checkCommit(ViewKey view, CommittedEvent committed) {
+        checkLastCopy();
+        Event event = committed.event();
+        if (event.getType() != EventType.MASS_CANCELLED) {
+            return;
+        }
+        RequestKey request = new RequestKey(event.getAccountId(), event.getRequestId());
+        long timestamp = WithdrawalChecker.computeAcceptanceTimestamp(event);
+        boolean hasAge = event.get(EventField.AGE_MILLIS) > 0;
+        Long sendNanos = sendNanosByRequest.get(request);
+        if (hasAge && sendNanos != null) {
+            long excessNanos =
+                    sendNanos + clockOffsets.computeRangeSince(sendNanos).minNanos() - timestamp;
+            require(
+                    excessNanos <= WithdrawalChecker.MAX_AGE_ROUNDING_NANOS,
+                    "%s dates from %d ns before it was sent",
+                    committed,
+                    excessNanos);
+        }
+        List<Long> sources =
+                acceptanceTimestamps.computeIfAbsent(new MassCancelKey(view.shard(), request), _ -> new ArrayList<>());
+        // An age is never negative, so a site whose clock is behind the source's dates its copy earlier.
+        boolean hasSource = sources.stream()
+                .anyMatch(source -> (hasAge ? Math.abs(timestamp - source) : timestamp - source)
+                        <= WithdrawalChecker.MAX_AGE_ROUNDING_NANOS);
+        if (!hasSource && !deferrals.contains(new Deferral(view, request))) {
+            unexplainedCopy = committed;
+        }
+        sources.add(timestamp);
+    }
+}
