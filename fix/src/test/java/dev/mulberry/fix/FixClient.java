@@ -38,6 +38,10 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
         return start < 0 ? "" : message.substring(message.indexOf('=', start) + 1, message.indexOf('|', start + 1));
     }
 
+    void skipOutboundSequences(int sequenceCount) {
+        connection.setOutMsgSeqNum(connection.getOutMsgSeqNum() + sequenceCount);
+    }
+
     /** Sends a Logon that continues the sequence numbers of the previous connection. */
     FixClient logOn(Socket newSocket, String logonFields) throws IOException {
         close();

@@ -416,6 +416,24 @@ class FixGatewayTest extends SharedVenueFixture {
     }
 
     @Test
+    void aHeartbeatTakesTheNumberThatAnEngineMayHaveSkippedForARefusedLogon() throws Exception {
+        dealer.sendMessage("5", "58=done");
+        dealer.expectMessage("35=5|34=3");
+        int refusalCount = 3;
+        for (int refusal = 0; refusal < refusalCount; refusal++) {
+            try (FixClient refused = new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "554=wrong")) {
+                refused.expectMessage("35=5|58=AUTHENTICATION_FAILED");
+            }
+        }
+        dealer.skipOutboundSequences(refusalCount);
+
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=4");
+        dealer.sendMessage("5", "58=done");
+
+        dealer.expectMessage("35=5|34=7");
+    }
+
+    @Test
     void aFillDuringAGatewayOutageArrivesAfterTheNextLogon() throws Exception {
         venue.crashAndRestartGateway(0, 0);
         trader.sendRequest("D", "11=buy|54=1|40=2|44=100|38=30|59=3|" + bond);

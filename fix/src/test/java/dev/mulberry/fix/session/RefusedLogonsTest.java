@@ -26,6 +26,16 @@ class RefusedLogonsTest extends SessionTestBase {
     }
 
     @Test
+    void theGapOfAFirstLogonCountsAsRefusals() throws RequestRefusal {
+        SessionFixture newSession = new SessionFixture(store, "new-account");
+
+        newSession.logOn(5, "");
+        newSession.sendReport("first");
+
+        newSession.expectMessages("35=A|34=1", "35=2|34=2", "35=0|34=3", "35=0|34=4", "11=first|34=5");
+    }
+
+    @Test
     void aLostReportBeforeTheRequestedRangeIsCopiedOnce() throws RequestRefusal {
         refuseLogons(2);
         session.logOn(4, "");

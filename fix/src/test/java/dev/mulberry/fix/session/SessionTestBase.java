@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class SessionTestBase {
     SessionFixture session;
 
-    private Store store;
+    Store store;
 
     @BeforeEach
     final void logOn(@TempDir Path directory) throws Exception {
