@@ -416,7 +416,7 @@ class FixGatewayTest extends SharedVenueFixture {
     }
 
     @Test
-    void aHeartbeatTakesTheNumberThatAnEngineMayHaveSkippedForARefusedLogon() throws Exception {
+    void aReportThatAnEngineMayHaveSkippedForARefusedLogonIsCopied() throws Exception {
         dealer.sendMessage("5", "58=done");
         dealer.expectMessage("35=5|34=3");
         int refusalCount = 3;
@@ -428,9 +428,8 @@ class FixGatewayTest extends SharedVenueFixture {
         dealer.skipOutboundSequences(refusalCount);
 
         dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=4");
-        dealer.sendMessage("5", "58=done");
 
-        dealer.expectMessage("35=5|34=7");
+        dealer.expectMessage("35=8|34=7|97=Y|11=offer");
     }
 
     @Test

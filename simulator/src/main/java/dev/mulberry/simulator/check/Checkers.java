@@ -159,7 +159,7 @@ public final class Checkers {
 
         @Override
         public void onEntryWork(int inputCount, long rowCount) {
-            massCancelAgeChecker.checkLastCopy();
+            massCancelAgeChecker.checkEntryEnd();
             operatorChangeChecker.recordEntry(getViewKey(), shard.getEngine());
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }

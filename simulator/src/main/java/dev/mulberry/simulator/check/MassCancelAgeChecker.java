@@ -6,13 +6,14 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the ages on which {@link WithdrawalChecker} relies. No copy of a mass cancel dates from before the client sent it, and a copy
@@ -28,8 +29,8 @@ final class MassCancelAgeChecker {
     private final Set<Deferral> deferrals = new HashSet<>();
     private final ClockOffsets clockOffsets;
 
-    /** The last event, if it is a copy with its own acceptance time. The engine must next report the end of a client's command. */
-    private @Nullable CommittedEvent unexplainedCopy;
+    /** This entry's copies that have their own acceptance time. The end of a client's command accounts for one. */
+    private final Deque<CommittedEvent> copiesWithoutSource = new ArrayDeque<>();
 
     MassCancelAgeChecker(ClockOffsets clockOffsets) {
         this.clockOffsets = clockOffsets;
@@ -44,16 +45,17 @@ final class MassCancelAgeChecker {
     }
 
     void recordRequestEnd() {
-        unexplainedCopy = null;
+        copiesWithoutSource.pollLast();
     }
 
-    /** Call it at the end of each entry. */
-    void checkLastCopy() {
-        require(unexplainedCopy == null, "the early copy %s does not date from another site's copy", unexplainedCopy);
+    void checkEntryEnd() {
+        require(
+                copiesWithoutSource.isEmpty(),
+                "the early copy %s does not date from another site's copy",
+                copiesWithoutSource);
     }
 
     void checkCommit(ViewKey view, CommittedEvent committed) {
-        checkLastCopy();
         Event event = committed.event();
         if (event.getType() != EventType.MASS_CANCELLED) {
             return;
@@ -78,7 +80,7 @@ final class MassCancelAgeChecker {
                 .anyMatch(source -> (hasAge ? Math.abs(timestamp - source) : timestamp - source)
                         <= WithdrawalChecker.MAX_AGE_ROUNDING_NANOS);
         if (!hasSource && !deferrals.contains(new Deferral(view, request))) {
-            unexplainedCopy = committed;
+            copiesWithoutSource.add(committed);
         }
         sources.add(timestamp);
     }

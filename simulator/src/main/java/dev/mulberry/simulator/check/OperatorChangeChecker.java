@@ -36,6 +36,10 @@ final class OperatorChangeChecker {
     private static final class View {
         final Map<Scope, Run> lastRuns = new HashMap<>();
         final Set<Integer> remotelyDisabledAccountIds = new HashSet<>();
+
+        /** The site's version when the shard last lifted each restriction. A change that it had by then prolonged that restriction. */
+        final Map<Scope, RestrictionVersion> versionsAtEnd = new HashMap<>();
+
         RestrictionVersion expectedVersion = RestrictionVersion.INITIAL;
 
         /** The changes that preceded the shard's first request, and so had nothing to end. A replacement starts with some. */
@@ -95,13 +99,16 @@ final class OperatorChangeChecker {
 
     /** Sees every replica after each entry, because an enable logs no event. */
     void recordEntry(ViewKey key, ShardEngine engine) {
-        getView(key)
-                .lastRuns
-                .replaceAll((scope, run) -> run.endNanos() == Long.MAX_VALUE
-                                && engine.getControlVersion() >= run.controlVersion()
-                                && !isRestricted(engine, scope)
-                        ? new Run(run.startNanos(), scheduler.getWallNanos(), run.controlVersion())
-                        : run);
+        View view = getView(key);
+        for (Map.Entry<Scope, Run> entry : view.lastRuns.entrySet()) {
+            Run run = entry.getValue();
+            if (run.endNanos() == Long.MAX_VALUE
+                    && engine.getControlVersion() >= run.controlVersion()
+                    && !isRestricted(engine, entry.getKey())) {
+                entry.setValue(new Run(run.startNanos(), scheduler.getWallNanos(), run.controlVersion()));
+                view.versionsAtEnd.put(entry.getKey(), commands.readVersion(key.site()));
+            }
+        }
     }
 
     private void checkFill(ViewKey key, CommittedEvent fill) {
@@ -128,8 +135,13 @@ final class OperatorChangeChecker {
     /** Returns whether the shard has run or may skip {@code change}, or the same one from the other side of a cut. */
     private boolean isCompleted(ViewKey key, OperatorCommand change) {
         Run run = getView(key).lastRuns.get(change.scope);
-        return run != null
-                && commands.getChanges().stream()
+        if (run == null) {
+            return false;
+        }
+        return run.endNanos() == Long.MAX_VALUE
+                || !change.isAbsentFrom(
+                        getView(key).versionsAtEnd.getOrDefault(change.scope, RestrictionVersion.INITIAL))
+                || commands.getChanges().stream()
                         .filter(other -> other.equals(change)
                                 || (other.scope.includesScope(change.scope)
                                         && !other.isIncludedIn(change.versionAtSend)))
