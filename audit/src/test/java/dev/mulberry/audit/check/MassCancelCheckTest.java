@@ -69,6 +69,20 @@ class MassCancelCheckTest extends CheckFixture {
                 .isEqualTo(hasEarlierCopy ? List.of() : List.of(Rule.MASS_CANCEL_IS_COMPLETE));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsFillAfterRepeatOnlyOfAPostingThatCanBeHeld(boolean hasSameIdSequence) {
+        builder.lastRequestId = hasSameIdSequence ? 1 : 1L << 48;
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addRepeatedMassCancel(SITE_A, 1, 0);
+        builder.addRepeatedMassCancel(SITE_B, 1, 2000);
+        builder.exchangeAcknowledgementsForOneSecond();
+        builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
+
+        assertThat(builder.findViolatedRules().contains(Rule.MASS_CANCEL_IS_COMPLETE))
+                .isNotEqualTo(hasSameIdSequence);
+    }
+
     @Test
     void detectsFillOfRemotePostingWhoseSiteHadAppliedNoCopy() {
         builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);

@@ -71,7 +71,7 @@ final class RecordBuilder {
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
     private final long[] lastPositions = new long[Protocol.MAX_SITE_COUNT];
-    private long lastRequestId;
+    long lastRequestId;
 
     List<Rule> findViolatedRules() {
         Findings findings = new Findings();
