@@ -14,3 +14,8 @@ in the background. Interrupting it was rejected, because an interrupt during its
 **Test.** `WarmUpTest.stalledWarmUpEndsAtItsLimit`.
 
 **Cost.** A node that reaches the limit takes its first orders beside the end of the warm-up.
+
+## Huge pages
+
+An audit still failed with "did not recover: warming up". The node also waited for its heap's move to huge pages, which took 66 s beyond the
+limit for 768 MiB on a busy host. The move now stops at the same limit, and the rest of the heap stays on small pages. `HugePagesTimeoutTest` shows the stop.

@@ -211,7 +211,8 @@ public final class ServerProcess {
     /** Runs beside the recovery of the data directory, which uses one core. */
     private void warmUp(CompletableFuture<NodeServer> startedServer, TimeSource timeSource) {
         if (configuration.resources().maxWarmUpTime().isPositive()) {
-            CompletableFuture<Long> hugePageBytes = CompletableFuture.supplyAsync(HugePages::collapseHeap);
+            CompletableFuture<Long> hugePageBytes = CompletableFuture.supplyAsync(
+                    () -> HugePages.collapseHeap(configuration.resources().maxWarmUpTime()));
             WarmUp.runWarmUp(
                     configuration.resources(),
                     cluster.topology().getSiteCount(),
