@@ -78,9 +78,16 @@ final class Checkpointer {
         nextStartNanos = nowNanos + MAX_SPACING_NANOS;
         nextStartPosition = appender.getAppendedPosition() + spacingBytes;
         return replicas.stream()
-                .filter(replica -> log.isCheckpointDue(replica.getGroup()))
+                .filter(this::isCheckpointDue)
                 .max(Comparator.comparingInt(replica -> log.getPinnedSegmentCount(replica.getGroup())))
                 .orElse(null);
+    }
+
+    /** A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read it. */
+    private boolean isCheckpointDue(Replica replica) {
+        return replica.hasUnreadableSnapshot()
+                ? log.isCheckpointOverdue(replica.getGroup())
+                : log.isCheckpointDue(replica.getGroup());
     }
 
     private PendingCheckpoint startCheckpoint(Replica replica) {

@@ -159,6 +159,10 @@ public final class Replica implements ApplyScheduler.Backlog {
         return backgroundApplier.hasOpenBatch();
     }
 
+    boolean hasUnreadableSnapshot() {
+        return snapshotFile.isUnreadable();
+    }
+
     boolean isFetchingSnapshot() {
         return transfers.isFetchingSnapshot();
     }
@@ -273,6 +277,9 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (node.isShuttingDown()) {
             raftGroup.shutDown();
         }
+        if (raftGroup.isRecovered()) {
+            snapshotFile.deleteIfUnreadable();
+        }
         raftGroup.setDegraded(node.isMissingSiteLinks());
         boolean fit = nodeHealthy && history.isIntact() && !getHistory().isBacklogged();
         if (fit != fitToLead) {
@@ -348,7 +355,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         } catch (CorruptDataException error) {
             LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());
             incrementCounter("snapshots_damaged");
-            host.getStorage().reportDamagedSnapshot(group);
+            if (error.getCause() instanceof IOException) {
+                snapshotFile.markUnreadable();
+            } else {
+                host.getStorage().reportDamagedSnapshot(group);
+            }
             return null;
         }
     }

@@ -111,7 +111,10 @@ public final class ReplicaStorage {
         damagedSnapshotGroups.add(group);
     }
 
-    /** Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the evidence. */
+    /**
+     * Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the evidence. An unreadable
+     * snapshot stays, and counts as a loss only for this start, because a read error may be transient.
+     */
     private void recordLostLogs(WriteAheadLog log) throws IOException {
         List<Integer> lostGroups = new ArrayList<>();
         replicasByGroup.forEach((group, replica) -> {
@@ -119,14 +122,17 @@ public final class ReplicaStorage {
             boolean isLost =
                     log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
             // An empty log counts as lost without a record.
-            if (isLost && replica.getRaftGroup().getLastIndex() > 0) {
+            if (isLost && (replica.getRaftGroup().getLastIndex() > 0 || replica.hasUnreadableSnapshot())) {
                 lostGroups.add(group);
             }
         });
         DirectBuffer lossRecord = new UnsafeBuffer(RaftGroup.createLossRecord());
         log.recordLoss(lostGroups, lossRecord);
-        for (int group : lostGroups) {
-            replayRecord(group, lossRecord, 0, lossRecord.capacity());
+        // Raft writes a replayed loss with its next hard state, and so before a checkpoint releases any record.
+        for (Replica replica : replicasByGroup.values()) {
+            if (lostGroups.contains(replica.getGroup()) || replica.hasUnreadableSnapshot()) {
+                replayRecord(replica.getGroup(), lossRecord, 0, lossRecord.capacity());
+            }
         }
         for (int group : damagedSnapshotGroups) {
             snapshots.delete(group);

@@ -22,6 +22,7 @@ final class SnapshotFile {
     private long submittedIndex;
     private long durableIndex;
     private int deletionCount;
+    private boolean isUnreadable;
 
     SnapshotFile(int group, SnapshotStore store, BackgroundExecutor executor, ReplicatedStateMachine stateMachine) {
         this.group = group;
@@ -37,6 +38,23 @@ final class SnapshotFile {
         durableIndex = image == null ? 0 : image.metadata().index();
         submittedIndex = durableIndex;
         return image;
+    }
+
+    /** Records that {@link #load} met a read error. The file stays until it is replaced, or until {@link #deleteIfUnreadable}. */
+    void markUnreadable() {
+        isUnreadable = true;
+    }
+
+    boolean isUnreadable() {
+        return isUnreadable;
+    }
+
+    /** Call it once the replica has recovered from its peers. */
+    void deleteIfUnreadable() {
+        if (isUnreadable) {
+            isUnreadable = false;
+            executor.execute(() -> store.deleteCurrent(group), () -> {});
+        }
     }
 
     long getDurableIndex() {
@@ -101,6 +119,7 @@ final class SnapshotFile {
             return;
         }
         submittedIndex = index;
+        isUnreadable = false;
         executor.execute(write, () -> {
             durableIndex = index;
             onDurable.run();

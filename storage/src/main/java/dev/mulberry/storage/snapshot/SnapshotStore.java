@@ -121,6 +121,11 @@ public final class SnapshotStore {
                 .toList();
     }
 
+    /** Deletes the snapshot of {@code group}, but not one that is being received. */
+    public void deleteCurrent(int group) throws IOException {
+        fileSystem.delete(getPath(group, CURRENT_SUFFIX));
+    }
+
     /** Deletes every file of a group that has left this node. */
     public void delete(int group) throws IOException {
         for (String suffix : List.of(CURRENT_SUFFIX, PARTIAL_SUFFIX, INCOMING_SUFFIX)) {

@@ -160,6 +160,11 @@ public final class WriteAheadLog implements Closeable {
         return getPinnedSegmentCount(group) >= segmentCount / 2;
     }
 
+    /** Returns whether {@code group} pins three quarters of the log, so that its checkpoint can be deferred no longer. */
+    public boolean isCheckpointOverdue(int group) {
+        return getPinnedSegmentCount(group) >= segmentCount * 3 / 4;
+    }
+
     /**
      * Writes the pending records as one batch. Writer only. After an exception the log accepts no further call.
      *
