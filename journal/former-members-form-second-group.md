@@ -17,9 +17,25 @@ possible: former members that are cut off from the current ones see the same as 
 down. The wait now ends after 1.1 s if a voter has recovered. A second group then needs two old disks beside a voter that missed their commits,
 which can lose those commits without any change of members.
 
-**Limit.** A node asks only those in its cluster file. Former members that also have an old cluster file are a site restored from a backup.
-
 **Test.** `FormerMemberTest`.
 
 **Cost.** A group whose voters have all restarted recovers about 1.3 s later with one other node down. With two down, it waits until one
 returns or leaves the cluster file, or until most voters, or the one with the longest log, are attested. Sites of three or four nodes never wait for that.
+
+## The cluster file is old too
+
+A node asks only those in its cluster file, so former members with an old one still form a group. We had assumed that the rollback check stops it. In the simulator it
+passed that check beside the current group, because the site had logged no event and had not restarted since the disks were copied.
+
+**Fix.** `node remove` raises the site's start count, which the other sites hold. Every disk from before a removal then fails the check, and the second group fills nothing.
+
+**What remains, and why.** The second group still elects a leader, answers reads and accepts cancels that never take effect. In a cluster of one site it also fills. Once the current members and the other sites
+have deleted the former members from their cluster files, or are cut off from them, nobody sends them anything. They then see the same as a site that
+restarts as a whole before any node was added, which must accept cancels, and must fill if it is the only site.
+
+**Rejected.** Waiting whenever an unlisted node with a valid certificate connects. It helps only if that connection beats the recovery, which takes two round trips. And
+the current members see the same when former ones connect, so two forgotten hosts would block every restart of the site.
+
+**Test.** `FormerMemberScenarioTest`. Its `onlySiteFormsNoSecondGroup` is expected to fail.
+
+**Cost.** One setting per removal.

@@ -131,7 +131,7 @@ final class ChangeDescriber {
 
     private void describeSetting(Change change, PutSettingDecoder setting) {
         String key = setting.key();
-        if (ProvisionalRetirements.isKey(key)) {
+        if (ProvisionalRetirements.isKey(key) || StartCounts.isKey(key)) {
             return;
         }
         String storedValue = setting.value();

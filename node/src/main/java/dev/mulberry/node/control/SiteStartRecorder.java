@@ -120,10 +120,7 @@ final class SiteStartRecorder implements PeriodicService {
         } else if (attempt.isCountRaised) {
             node.advanceSiteStartState(SiteStartState.RECORDED);
         } else if (node.haveAllShardsPassedRollbackCheck()) {
-            commitEdit(
-                    attempt,
-                    changes -> changes.putSetting(key, Long.toString(localCount + 1)),
-                    () -> attempt.isCountRaised = true);
+            commitEdit(attempt, ChangeSet::raiseStartCount, () -> attempt.isCountRaised = true);
         }
     }
 

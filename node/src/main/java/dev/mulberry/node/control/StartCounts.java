@@ -3,7 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.reference.ReferenceData;
 
-/** The number of times that each installation of a site has started as a whole. These are settings, which every release stores and relays. */
+/** The number of times that each installation of a site has started as a whole or removed a node. These are settings, which every release stores and relays. */
 final class StartCounts {
     private static final String KEY_PREFIX = "start_count.";
 

@@ -137,6 +137,10 @@ final class NodeCommands {
                     if (state == NodeState.ACTIVE || NodeState.readState(changes.getData(), nodeId) != state) {
                         precondition.check(nodeId, site, changes.getData());
                     }
+                    if (state == NodeState.REMOVED && NodeState.readState(changes.getData(), nodeId) != state) {
+                        // Former members that form a group on old disks then fill nothing.
+                        changes.raiseStartCount();
+                    }
                     state.writeState(changes, nodeId);
                     return NodeId.formatName(nodeId) + " is " + state.formatName();
                 }))

@@ -6,6 +6,7 @@ import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
@@ -101,6 +102,11 @@ public final class SimulatedNode {
     /** Sets the settings of the next start. */
     public void setSettings(NodeSettings settings) {
         config = new NodeConfig(getId(), config.topology(), settings, config.operatorSecretHash());
+    }
+
+    /** Sets the cluster file of the next start. */
+    public void setTopology(Topology topology) {
+        config = new NodeConfig(getId(), topology, config.settings(), config.operatorSecretHash());
     }
 
     /** Starts the process, which stays down if its disk fails meanwhile. */
