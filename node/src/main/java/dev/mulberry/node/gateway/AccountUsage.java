@@ -15,4 +15,7 @@ final class AccountUsage {
     long inputRowCount;
 
     long inputPollNumber;
+
+    /** The connections whose input waits; see {@link SessionInput}. */
+    int waitingInputCount;
 }

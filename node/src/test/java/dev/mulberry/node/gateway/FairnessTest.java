@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One account sends far too much, and another on the same gateway loop must not notice. */
 class FairnessTest extends VenueFixture {
@@ -95,6 +96,43 @@ class FairnessTest extends VenueFixture {
         venue.runMillis(10);
         assertThat(flooder.inputPaused).isFalse();
         assertThat(listEchoes()).hasSize(messageCount).isSorted();
+    }
+
+    /** An overloaded loop polls about twice a second, so a cancel must not wait for a poll per busy account. */
+    @Test
+    void eachAccountWithWaitingInputGetsItsRowsInEveryPoll() {
+        int pollCount = 3;
+        List<FakeClient> clients = IntStream.rangeClosed(3, 62)
+                .mapToObj(number -> venue.connect("a2", "trader-" + number))
+                .toList();
+        for (FakeClient client : clients) {
+            client.sendTogether(() -> {
+                LongStream.range(0, pollCount * SessionInput.ROWS_PER_ACCOUNT / SessionInput.ROWS_PER_MESSAGE)
+                        .forEach(sequence ->
+                                client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence)));
+                client.cancel(2, 0, 1);
+            });
+        }
+
+        venue.runMillis(pollCount + 3);
+
+        assertThat(clients)
+                .filteredOn(client -> client.getReportTypes().contains(ReportType.CANCEL_PENDING))
+                .hasSameSizeAs(clients);
+    }
+
+    /** Ten polls take 5 s on a gateway loop that lacks the CPU time to read its sockets. */
+    @Test
+    @ExpectedToFail("a connection's requests are handled in order, about 500 per poll")
+    void aCancelOvertakesTheUnreadOrdersOfItsConnection() {
+        flooder.sendTogether(() -> {
+            LongStream.rangeClosed(1, 20_000).forEach(requestId -> flooder.buy(requestId, 0, 1));
+            flooder.cancel(30_001, 1, 30_000);
+        });
+
+        venue.runMillis(10);
+
+        assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING);
     }
 
     @Test
