@@ -198,7 +198,8 @@ final class OriginImporter {
             return true;
         }
         return !(isBacklog && pacer.isBeyondLimit(index, timestamp))
-                && pacer.tryAcquire(timestamp, isCatchingUp, nowNanos);
+                && pacer.tryAcquire(
+                        timestamp, isCatchingUp, index - shard.getEngine().getLastIndex(origin), nowNanos);
     }
 
     private boolean isDelayedRetireVote(ReceivedBatch batch) {

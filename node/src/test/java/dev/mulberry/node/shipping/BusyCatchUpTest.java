@@ -1,10 +1,12 @@
 package dev.mulberry.node.shipping;
 
 import static dev.mulberry.node.shipping.ThreeSites.A;
+import static dev.mulberry.node.shipping.ThreeSites.B;
 import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +31,28 @@ class BusyCatchUpTest {
 
         assertThat(measureLag(sites, A, C)).isLessThan(Duration.ofMillis(100));
         assertThat(measureLag(sites, C, A)).isLessThan(Duration.ofMillis(100));
+    }
+
+    /** A saturated loop proposes rarely, so its events have equal timestamps with long gaps between them. */
+    @Test
+    void saturatedSiteImportsTheBacklogOfSaturatedSitesSlowly() {
+        int ordersPerMillisecond = 20;
+        ThreeSites sites = new ThreeSites(1, 1);
+        sites.busyShare = 0.95;
+        sites.postOffer(A, 900_000_000);
+        sites.advanceMillis(500);
+        sites.getShard(A).setStepInterval(Duration.ofMillis(10));
+        sites.getShard(B).setStepInterval(Duration.ofMillis(10));
+        sites.getShard(C).setStepInterval(Duration.ofMillis(100));
+        sites.network.isolateSite(C);
+        sites.runLoad(6_000, ordersPerMillisecond);
+        sites.network.healLinks();
+        sites.runLoad(1_000, ordersPerMillisecond);
+        Duration initialLag = measureLag(sites, A, C);
+
+        sites.runLoad(2_000, ordersPerMillisecond);
+
+        assertThat(initialLag.minus(measureLag(sites, A, C))).isBetween(Duration.ofMillis(200), Duration.ofMillis(800));
     }
 
     private static Duration measureLag(ThreeSites sites, int origin, int importer) {
