@@ -50,6 +50,7 @@
     <field name="relayedIncarnation" id="12" type="int32" sinceVersion="3"
            description="With relayedView, the third site's RollbackAnswer. Negative if there is none"/>
     <field name="relayedView" id="13" type="SiteProgress" sinceVersion="3"/>
+    <field name="thirdSiteRoundTripNanos" id="14" type="int64" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="EventBatch" id="2" description="Consecutive committed events of any origin log">

@@ -64,7 +64,7 @@ final class ContactMonitor {
         }
         if (route == SiteLinkStatus.Route.DIRECT && !direct.getView(site).silent()) {
             activeNanos = nowNanos - direct.getSilenceNanos(nowNanos);
-            reportRoute(direct, direct.getRoundTripNanos(), nowNanos);
+            reportRoute(direct, direct.getRelayPreference().getRouteRoundTripNanos(), nowNanos);
         } else if (route == SiteLinkStatus.Route.RELAYED
                 && !thirdSite.getView(site).silent()) {
             // The third site vouches only for a contact within its timeout.

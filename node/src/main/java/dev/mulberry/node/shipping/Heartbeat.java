@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param catchUpSpeed the speed of the sender's {@link CatchUpController}
  * @param thirdSiteSilenceNanos the age of the sender's {@link ContactTime} of the site that is neither end of this link
  * @param relayedAnswer the third site's answer to the session {@code echoSessionId}, or null
+ * @param thirdSiteRoundTripNanos the round trip of the sender's own link to the third site, or 0 if it is unknown
  */
 record Heartbeat(
         long term,
@@ -27,4 +28,5 @@ record Heartbeat(
         List<SiteProgress> sites,
         float catchUpSpeed,
         long thirdSiteSilenceNanos,
-        @Nullable RollbackAnswer relayedAnswer) {}
+        @Nullable RollbackAnswer relayedAnswer,
+        long thirdSiteRoundTripNanos) {}

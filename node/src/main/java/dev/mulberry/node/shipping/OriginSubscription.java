@@ -176,6 +176,7 @@ final class OriginSubscription {
         boolean isDirectUnusable = isOriginRetired
                 || (isDirectStalled && isRelayAhead)
                 || isDirectSlow
+                || (origin == direct.getSite() && direct.getRelayPreference().isRelayPreferred())
                 || direct.isTimedOut(nowNanos)
                 || direct.isRetired(engine);
         return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;

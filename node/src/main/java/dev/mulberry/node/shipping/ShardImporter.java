@@ -147,6 +147,9 @@ final class ShardImporter {
             shard.getNodeContext().recordCatchUp(nowNanos);
         }
         updatePacers(nowNanos);
+        for (SiteLink link : links.toList()) {
+            link.getRelayPreference().compareRoutes(link, links.getThirdSiteLink(link.getSite()), engine, nowNanos);
+        }
         for (int origin = 0; origin < importersByOrigin.length; origin++) {
             OriginImporter importer = importersByOrigin[origin];
             importer.discardEventsOfRetiredSite();

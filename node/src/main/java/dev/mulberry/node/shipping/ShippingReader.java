@@ -130,9 +130,13 @@ final class ShippingReader {
                 header.blockLength() >= HeartbeatDecoder.relayedIncarnationEncodingOffset()
                         ? Math.clamp(heartbeat.thirdSiteSilenceNanos(), 0, EntryWriter.MAX_SILENCE_NANOS)
                         : EntryWriter.MAX_SILENCE_NANOS,
-                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH && heartbeat.relayedIncarnation() >= 0
+                header.blockLength() >= HeartbeatDecoder.thirdSiteRoundTripNanosEncodingOffset()
+                                && heartbeat.relayedIncarnation() >= 0
                         ? new RollbackAnswer(heartbeat.relayedIncarnation(), readView(heartbeat.relayedView()))
-                        : null);
+                        : null,
+                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH
+                        ? Math.clamp(heartbeat.thirdSiteRoundTripNanos(), 0, SiteLink.MAX_ROUND_TRIP_NANOS)
+                        : 0);
     }
 
     private static SiteProgress readView(SiteProgressDecoder view) {

@@ -100,7 +100,8 @@ final class ShippingSender {
                 .echoSentNanos(heartbeat.echoSentNanos())
                 .echoDelayNanos(heartbeat.echoDelayNanos())
                 .catchUpSpeed(heartbeat.catchUpSpeed())
-                .thirdSiteSilenceNanos(heartbeat.thirdSiteSilenceNanos());
+                .thirdSiteSilenceNanos(heartbeat.thirdSiteSilenceNanos())
+                .thirdSiteRoundTripNanos(heartbeat.thirdSiteRoundTripNanos());
         writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
         writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
         writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));

@@ -17,11 +17,12 @@ final class SiteLink {
     /** Longer than a failover at the other site. */
     static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A heartbeat with at most this round trip dates from its arrival. A slower one is older by the excess. */
     private static final long MAX_PROMPT_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final RelayPreference relayPreference = new RelayPreference();
     private final ContactTime contactTime;
     private final ContactTime thirdSiteContactTime;
     private final int thirdSite;
@@ -109,7 +110,7 @@ final class SiteLink {
         long thirdSiteSilenceNanos = thirdSiteContactTime.getSilenceNanos(nowNanos);
         return latest == null
                 ? new Heartbeat(
-                        term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos, null)
+                        term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos, null, 0)
                 : new Heartbeat(
                         term,
                         sessionId,
@@ -120,7 +121,8 @@ final class SiteLink {
                         views,
                         catchUpSpeed,
                         thirdSiteSilenceNanos,
-                        thirdSiteLink.findAnswerToRelay(sessionReceivedNanos));
+                        thirdSiteLink.findAnswerToRelay(sessionReceivedNanos),
+                        thirdSiteLink.getRoundTripNanos());
     }
 
     /** Returns the other leader's view of the third site, if its echo proves that it was taken after {@code sinceNanos}. */
@@ -202,6 +204,20 @@ final class SiteLink {
     /** Returns the smoothed round trip, or 0 before the first contact. */
     long getRoundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** Returns the round trip to the third site through this link's site, or 0 if that route is unusable or its delay unknown. */
+    long getRelayRoundTripNanos(ShardEngine engine, long nowNanos) {
+        return latest != null
+                        && latest.thirdSiteRoundTripNanos() > 0
+                        && isConnected(engine, nowNanos)
+                        && getView(thirdSite).connected()
+                ? roundTripNanos + latest.thirdSiteRoundTripNanos()
+                : 0;
+    }
+
+    RelayPreference getRelayPreference() {
+        return relayPreference;
     }
 
     /** Queueing only adds delay, so a lower sample is adopted at once and a higher one slowly. */

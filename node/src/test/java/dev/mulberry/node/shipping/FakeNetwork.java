@@ -22,6 +22,8 @@ import org.agrona.DirectBuffer;
 
 /** Links of 35 ms between three sites, which can be cut in each direction and made to lose, repeat and reorder. */
 final class FakeNetwork implements Transport {
+    static final int DEFAULT_DELAY_MILLIS = 35;
+
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Message(long dueNanos, long sequence, int source, int destination, byte[] bytes) {}
 
@@ -54,6 +56,7 @@ final class FakeNetwork implements Transport {
     private final PriorityQueue<Message> messages =
             new PriorityQueue<>(Comparator.comparingLong(Message::dueNanos).thenComparingLong(Message::sequence));
     private final boolean[][] isCut = new boolean[3][3];
+    private final int[][] extraDelayMillis = new int[3][3];
     private final boolean[][] dropsHeartbeats = new boolean[3][3];
     private final Map<Integer, LimitedLink> limitedLinks = new TreeMap<>();
     private final TimeSource timeSource;
@@ -81,7 +84,9 @@ final class FakeNetwork implements Transport {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);
         do {
-            long delayNanos = TimeUnit.MILLISECONDS.toNanos(35 + (drawFault() ? random.nextInt(300) : 0));
+            long delayNanos = TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS
+                    + extraDelayMillis[Address.getSite(source)][Address.getSite(destination)]
+                    + (drawFault() ? random.nextInt(300) : 0));
             Message message = new Message(
                     timeSource.getMonotonicNanos() + delayNanos, messageCount++, source, destination, bytes);
             LimitedLink link = limitedLinks.get(3 * Address.getSite(source) + Address.getSite(destination));
@@ -109,6 +114,11 @@ final class FakeNetwork implements Transport {
 
     void cutDirection(int fromSite, int toSite) {
         isCut[fromSite][toSite] = true;
+    }
+
+    void setDelay(int firstSite, int secondSite, int delayMillis) {
+        extraDelayMillis[firstSite][secondSite] = delayMillis - DEFAULT_DELAY_MILLIS;
+        extraDelayMillis[secondSite][firstSite] = delayMillis - DEFAULT_DELAY_MILLIS;
     }
 
     void limitBandwidth(int fromSite, int toSite, long bytesPerSecond) {

@@ -7,7 +7,6 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trader at b buys blocks that a holds, while only the link between a and c is slow. */
 class SlowThirdSiteScenarioTest extends Scenario {
@@ -27,7 +26,6 @@ class SlowThirdSiteScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("site a imports b's second request only after c's earlier event, which takes the slow link")
     void slowLinkToOnePeerDoesNotDelayTransfersToTheOther() {
         SimulatedClient trader = connectTrader("b");
         for (int count = 0; count < ORDER_COUNT; count++) {
