@@ -160,9 +160,21 @@ final class OperatorChangeChecker {
     /** A site may skip a change whose end it has, if {@code earlierRun} was in force for over 1 s after it on the two sites' clocks. */
     private boolean maySkipChange(ViewKey key, OperatorCommand change, Run earlierRun) {
         ClockOffsets.Range offsets = clockOffsets.computeRangeSince(change.sendNanos);
-        long marginNanos = Math.max(0, MAX_CLOCK_DIFFERENCE_NANOS - (offsets.maxNanos() - offsets.minNanos()));
+        long marginNanos = isGivenOnBothSides(key, change, earlierRun)
+                ? 0
+                : Math.max(0, MAX_CLOCK_DIFFERENCE_NANOS - (offsets.maxNanos() - offsets.minNanos()));
         return Math.min(earlierRun.endNanos(), scheduler.getWallNanos()) > change.sendNanos + marginNanos
                 && commands.findEnds(change).anyMatch(end -> !end.isAbsentFrom(commands.readVersion(key.site())));
+    }
+
+    /** Such a change runs once, and {@code earlierRun} is that run if it was still in force. */
+    private boolean isGivenOnBothSides(ViewKey key, OperatorCommand change, Run earlierRun) {
+        return commands.getChanges().stream()
+                .anyMatch(other -> other.site != change.site
+                        && other.scope.accountId() == change.scope.accountId()
+                        && other.sendNanos < earlierRun.endNanos()
+                        && !other.isIncludedIn(change.versionAtSend)
+                        && !other.isAbsentFrom(commands.readVersion(key.site())));
     }
 
     private void recordRun(View view, Event event, Shard shard) {
