@@ -11,4 +11,5 @@ public record EngineMemory(
         RowPool waitingOrders,
         RowPool pendingRequests,
         RowPool deferredCancels,
+        IntSupplier pendingRowCount,
         IntSupplier retainedRequestCount) {}

@@ -56,6 +56,7 @@ public final class ShardEngine {
                 orders,
                 state.pending(),
                 processor.getLifecycle().getDeferredCancelRows(),
+                state.pending()::getTotalRowCount,
                 state.requests()::getCount);
     }
 

@@ -362,6 +362,11 @@ public final class PendingRequests extends RequestRows {
         }
     }
 
+    /** Returns the rows of this table and of its overflow table. */
+    public int getTotalRowCount() {
+        return getCount() + overflow.getCount();
+    }
+
     boolean hasTombstone(int accountId, long requestId, int instrumentId) {
         int request = findFirst(accountId, requestId, instrumentId);
         while (request != NO_ROW && !isTombstone(request)) {

@@ -19,15 +19,21 @@ final class LiveScopes {
 
     /** Returns whether {@code command}, a mass cancel or one of its withdrawals, is exempt. */
     boolean tryExempt(ShardEngine engine, DirectBuffer command) {
-        int accountId = massCancel.wrapAndApplyHeader(command, 0, header).accountId();
-        if (massCancel.targetRequestId() != 0) {
+        if (isWithdrawal(command)) {
             // A withdrawal at this site alone logs an event only if it stops its target.
             return massCancel.atAllSites() == 0
-                    || engine.isFillable(accountId, massCancel.targetRequestId(), massCancel.instrumentId());
+                    || engine.isFillable(
+                            massCancel.accountId(), massCancel.targetRequestId(), massCancel.instrumentId());
         }
-        return instrumentIdsByAccount
-                .computeIfAbsent(accountId, _ -> findLiveScopes(engine, accountId))
-                .remove(massCancel.instrumentId());
+        return getLiveScopes(engine, massCancel.accountId()).remove(massCancel.instrumentId());
+    }
+
+    boolean isWithdrawal(DirectBuffer command) {
+        return massCancel.wrapAndApplyHeader(command, 0, header).targetRequestId() != 0;
+    }
+
+    IntHashSet getLiveScopes(ShardEngine engine, int accountId) {
+        return instrumentIdsByAccount.computeIfAbsent(accountId, _ -> findLiveScopes(engine, accountId));
     }
 
     void clear() {

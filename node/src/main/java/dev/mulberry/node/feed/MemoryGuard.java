@@ -24,6 +24,9 @@ final class MemoryGuard {
     /** Other cancels may exceed the limit by this fraction: their target may be in flight, or wait at another site. */
     private static final int CANCEL_ALLOWANCE_DIVISOR = 2;
 
+    /** Withdrawals get this further fraction, so that cancels cannot take all the room of a mass cancel. */
+    private static final int WITHDRAWAL_ALLOWANCE_DIVISOR = 4;
+
     /** The size of a cancel. A shorter command is truncated, and the engine skips it. */
     private static final int MIN_COMMAND_BYTES =
             MessageHeaderDecoder.ENCODED_LENGTH + CancelCommandDecoder.BLOCK_LENGTH;
@@ -51,7 +54,10 @@ final class MemoryGuard {
         if (!refusable) {
             return switch (templateId) {
                 case CancelCommandDecoder.TEMPLATE_ID -> checkCancel(engine, accountId, command);
-                case MassCancelCommandDecoder.TEMPLATE_ID -> checkMassCancel(engine, accountId, command);
+                case MassCancelCommandDecoder.TEMPLATE_ID ->
+                    liveScopes.isWithdrawal(command)
+                            ? checkWithdrawal(engine, accountId, command)
+                            : checkMassCancel(engine, accountId, command);
                 default -> Verdict.ADMITTED;
             };
         }
@@ -73,15 +79,18 @@ final class MemoryGuard {
     }
 
     private Verdict checkCancel(ShardEngine engine, int accountId, DirectBuffer command) {
-        Verdict verdict = checkCancelRow(accountId, engine.getMemory().pendingRequests());
-        if (verdict == Verdict.ADMITTED) {
-            verdict = checkCancelRow(accountId, engine.getMemory().deferredCancels());
-        }
+        Verdict verdict = checkCancelRows(engine, accountId, /* extraRowCount= */ 0);
         cancel.wrapAndApplyHeader(command, 0, header);
         return verdict == Verdict.ADMITTED
                         || engine.isLiveTarget(accountId, cancel.targetRequestId(), cancel.instrumentId())
                 ? Verdict.ADMITTED
                 : verdict;
+    }
+
+    private Verdict checkWithdrawal(ShardEngine engine, int accountId, DirectBuffer command) {
+        return liveScopes.tryExempt(engine, command)
+                ? Verdict.ADMITTED
+                : checkCancelRows(engine, accountId, budget.getRowLimit() / WITHDRAWAL_ALLOWANCE_DIVISOR);
     }
 
     /** The targets of a deferred mass cancel stay live, so a scope is exempt again only once the shard has logged its deferred cancels. */
@@ -92,13 +101,20 @@ final class MemoryGuard {
             scannedIndex = lastIndex;
             liveScopes.clear();
         }
-        Verdict verdict = checkCancelRow(accountId, deferredCancels);
+        Verdict verdict = checkCancelRow(accountId, deferredCancels, /* extraRowCount= */ 0);
         return verdict == Verdict.ADMITTED || liveScopes.tryExempt(engine, command) ? Verdict.ADMITTED : verdict;
     }
 
-    private Verdict checkCancelRow(int accountId, RowPool table) {
+    private Verdict checkCancelRows(ShardEngine engine, int accountId, long extraRowCount) {
+        Verdict verdict = checkCancelRow(accountId, engine.getMemory().pendingRequests(), extraRowCount);
+        return verdict == Verdict.ADMITTED
+                ? checkCancelRow(accountId, engine.getMemory().deferredCancels(), extraRowCount)
+                : verdict;
+    }
+
+    private Verdict checkCancelRow(int accountId, RowPool table, long extraRowCount) {
         return budget.isSmall(table)
                 ? Verdict.ADMITTED
-                : budget.checkRow(accountId, table, budget.getRowLimit() / CANCEL_ALLOWANCE_DIVISOR);
+                : budget.checkRow(accountId, table, budget.getRowLimit() / CANCEL_ALLOWANCE_DIVISOR + extraRowCount);
     }
 }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * asks before it proposes a request, and the engines never do. Thread-safe. See journal/engine-memory.md.
  *
  * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
- * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one.
+ * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels
+ * can exceed that half, so the pending requests of other accounts count only against cancels that stop nothing.
  */
 public final class EngineMemoryBudget {
     /** A row takes up to 336 bytes. Three sites that are cut off from each other can each reach the limit. */
@@ -27,6 +28,9 @@ public final class EngineMemoryBudget {
 
     /** Free rows that share a page with a live one are reused only within their table, so the tables together may exceed the limit by this factor. */
     private static final int ALLOCATION_FACTOR = 2;
+
+    /** Pending requests beyond this multiple of the limit count against every request. A cancelled posting has up to three. */
+    private static final int UNCOUNTED_PENDING_FACTOR = 2;
 
     /** A table is small below this fraction of its shard's even share of the limit. */
     private static final int SMALL_TABLE_DIVISOR = 4;
@@ -54,6 +58,7 @@ public final class EngineMemoryBudget {
     private final long smallTableRowCount;
     private volatile long nextRefreshNanos;
     private volatile long liveRowCount;
+    private volatile long pendingRowCount;
     private volatile long allocatedRowCount;
     private volatile long retainedRequestCount;
 
@@ -81,17 +86,20 @@ public final class EngineMemoryBudget {
         }
         nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
         long liveRows = 0;
+        long pendingRows = 0;
         long allocatedRows = 0;
         long requests = 0;
         for (int shardId = 0; shardId < enginesByShard.length(); shardId++) {
             EngineMemory engine = enginesByShard.get(shardId);
             if (engine != null) {
                 liveRows += engine.meter().getLiveRowCount();
+                pendingRows += engine.pendingRowCount().getAsInt();
                 allocatedRows += engine.meter().getAllocatedRowCount();
                 requests += engine.retainedRequestCount().getAsInt();
             }
         }
         liveRowCount = liveRows;
+        pendingRowCount = pendingRows;
         allocatedRowCount = allocatedRows;
         if (requests < requestLimit) {
             allowedCountsByAccountId.clear();
@@ -113,18 +121,21 @@ public final class EngineMemoryBudget {
         return table.getCount() < smallTableRowCount;
     }
 
-    /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}. */
+    /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}, which only cancels get. */
     public Verdict checkRow(int accountId, RowPool table, long extraRowCount) {
-        long freeRowCount = rowLimit + extraRowCount - liveRowCount;
-        boolean tableHasRoom = table.getFreeCount() > 0 || isSmall(table) || mayAllocateRow(accountId, extraRowCount);
-        if (tableHasRoom && liveRowCount < freeRowCount) {
+        long uncountedRowCount = extraRowCount > 0 ? 0 : Math.min(pendingRowCount, UNCOUNTED_PENDING_FACTOR * rowLimit);
+        long raisedLimit = rowLimit + extraRowCount;
+        boolean tableHasRoom = table.getFreeCount() > 0
+                || isSmall(table)
+                || mayAllocateRow(accountId, extraRowCount + uncountedRowCount);
+        if (tableHasRoom && liveRowCount < raisedLimit - liveRowCount) {
             return Verdict.ADMITTED;
         }
         long accountRowCount = sumAccountCounts(accountId, RowMeter::getAccountRowCount);
         if (accountRowCount < GUARANTEED_ROWS_PER_ACCOUNT) {
             return Verdict.ADMITTED;
         }
-        if (accountRowCount >= freeRowCount) {
+        if (accountRowCount >= raisedLimit - Math.max(accountRowCount, liveRowCount - uncountedRowCount)) {
             return Verdict.ACCOUNT_AT_LIMIT;
         }
         return tableHasRoom ? Verdict.ADMITTED : Verdict.NODE_AT_LIMIT;

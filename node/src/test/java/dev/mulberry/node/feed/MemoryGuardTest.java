@@ -6,6 +6,7 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.command.CancelCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
@@ -196,6 +197,41 @@ class MemoryGuardTest {
         assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isGreaterThan(ACCOUNT_LIMIT * 3 / 4);
     }
 
+    @Test
+    void withdrawalsAtAllSitesAreBoundedAndHaveMoreRoomThanCancels() {
+        createEngines(3);
+        int cancelCount = countAdmitted(_ -> 0, _ -> writeCancel(++requestId));
+
+        int withdrawalCount = countAdmitted(
+                _ -> 0, _ -> commands.writeWithdrawal(1, 1_000_000, 0, ++requestId, /* atAllSites= */ true));
+
+        assertThat(withdrawalCount).isBetween(ROW_LIMIT / 10, ROW_LIMIT - cancelCount);
+        assertThat(submitCommand(0, commands.writeWithdrawal(1, 1_000_000, 0, ++requestId, /* atAllSites= */ false)))
+                .isEqualTo(Verdict.ADMITTED);
+        assertThat(submitCommand(0, commands.writeMassCancel(1, 1_000_000, 0))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void pendingMassCancelOfOneDealerLeavesRoomForAnother() {
+        createEngines(3);
+        countAdmitted(_ -> 0, _ -> writePost(1));
+        submitCommand(0, commands.writeMassCancel(1, ++requestId, 0));
+        IntStream.range(0, 100).forEach(_ -> submitCommand(0, commands.writeMassCancel(3, ++requestId, 0)));
+        assertThat(engines[0].getPendingRequestCount()).isGreaterThanOrEqualTo(ACCOUNT_LIMIT);
+
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isBetween(ACCOUNT_LIMIT / 2 - 2, ACCOUNT_LIMIT / 2);
+        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.ACCOUNT_AT_LIMIT);
+    }
+
+    @Test
+    void pendingCancelsOfSeveralAccountsLeaveRoomForAnother() {
+        createEngines(3);
+        countAdmitted(_ -> 0, index -> commands.writeCancel(2 + index % 4, ++requestId, 0, ++requestId));
+
+        assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isBetween(ACCOUNT_LIMIT - 1, ACCOUNT_LIMIT);
+    }
+
     private void createEngines(int siteCount) {
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
             engines[shardId] = new ShardEngine(EngineSettings.createDefault(0, siteCount), NO_LISTENER);
@@ -216,9 +252,10 @@ class MemoryGuardTest {
     private Verdict submitCommand(int shardId, int length) {
         int accountId = commands.getBuffer().getInt(Long.BYTES);
         budget.refreshTotals(requestId * REFRESH_NANOS);
+        int templateId =
+                new MessageHeaderDecoder().wrap(commands.getBuffer(), 0).templateId();
         boolean refusable =
-                new MessageHeaderDecoder().wrap(commands.getBuffer(), 0).templateId()
-                        != CancelCommandDecoder.TEMPLATE_ID;
+                templateId != CancelCommandDecoder.TEMPLATE_ID && templateId != MassCancelCommandDecoder.TEMPLATE_ID;
         Verdict verdict = guard.checkCommand(engines[shardId], accountId, commands.getBuffer(), refusable);
         if (verdict == Verdict.ADMITTED) {
             entry.reset();
