@@ -12,7 +12,7 @@ import org.agrona.collections.Int2IntCounterMap;
  * Keeps one account from filling the disk space that is reserved for cancels. A cancel that stops a posting or an order is always
  * admitted, and nothing can add those meanwhile. Other cancels also log events, so each account gets a fixed number of them.
  */
-final class DiskReserveGuard {
+public final class DiskReserveGuard {
     /** Per account and shard, once for cancels that stop nothing and once for mass cancels. */
     static final int ALLOWANCE = 4096;
 
@@ -27,7 +27,7 @@ final class DiskReserveGuard {
     private final Shard shard;
     private long nextRescanNanos = Long.MIN_VALUE;
 
-    DiskReserveGuard(Shard shard) {
+    public DiskReserveGuard(Shard shard) {
         this.shard = shard;
     }
 
@@ -43,18 +43,34 @@ final class DiskReserveGuard {
         return switch (header.wrap(command, 0).templateId()) {
             case CancelCommandDecoder.TEMPLATE_ID ->
                 stopsTarget(command) || tryCount(ineffectiveCancelCounts, accountId);
-            case MassCancelCommandDecoder.TEMPLATE_ID -> tryCount(massCancelCounts, accountId) || hasLiveScope(command);
+            case MassCancelCommandDecoder.TEMPLATE_ID ->
+                liveScopes.isWithdrawal(command)
+                        ? hasLiveScope(command) || tryCount(massCancelCounts, accountId)
+                        : tryCount(massCancelCounts, accountId) || hasLiveScope(command);
             default -> true;
         };
     }
 
+    /** Returns whether another site's mass cancel may be proposed. While imports are paused, only its targets bound their number. */
+    public boolean admitEarlyMassCancel(int accountId, int instrumentId) {
+        if (!shard.getNodeContext().isShardImportPaused(shard.getShardId())) {
+            return true;
+        }
+        expireLiveScopes();
+        return liveScopes.getLiveScopes(shard.getEngine(), accountId).contains(instrumentId);
+    }
+
     private boolean hasLiveScope(DirectBuffer command) {
+        expireLiveScopes();
+        return liveScopes.tryExempt(shard.getEngine(), command);
+    }
+
+    private void expireLiveScopes() {
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         if (nowNanos >= nextRescanNanos) {
             nextRescanNanos = nowNanos + RESCAN_INTERVAL_NANOS;
             liveScopes.clear();
         }
-        return liveScopes.tryExempt(shard.getEngine(), command);
     }
 
     private boolean stopsTarget(DirectBuffer command) {

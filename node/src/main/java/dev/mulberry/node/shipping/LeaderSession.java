@@ -245,7 +245,7 @@ final class LeaderSession {
                 engine.isReachable(site),
                 isRemote
                         ? getPeer(site).contact.isSilent(nowNanos)
-                        : !(rollbackCheck.hasPassed() && shard.canStamp() && canImport),
+                        : !(rollbackCheck.hasPassed() && shard.canStamp() && canImport) || hasDeferredCancel(),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 
@@ -279,6 +279,11 @@ final class LeaderSession {
                 engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
                 cutoffIndexes,
                 isImportBlocked());
+    }
+
+    /** Another site takes a heartbeat that is not silent as proof that the log holds every accepted cancel. */
+    private boolean hasDeferredCancel() {
+        return shard.getEngine().getMemory().deferredCancels().getCount() > 0;
     }
 
     private boolean isImportBlocked() {

@@ -5,6 +5,7 @@ import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.ImportResult;
+import dev.mulberry.node.feed.DiskReserveGuard;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
@@ -21,6 +22,7 @@ public final class ShippingService implements ShardService {
     private final ShippingReader reader = new ShippingReader(new MessageHandler());
     private final ShippingSender sender;
     private final CommandWriter commands = new CommandWriter();
+    private final DiskReserveGuard diskGuard;
     private final LongAdder earlyCancelCounter;
     private @Nullable LeaderSession session;
 
@@ -28,6 +30,7 @@ public final class ShippingService implements ShardService {
         this.shard = shard;
         this.statusTable = statusTable;
         sender = new ShippingSender(shard);
+        diskGuard = new DiskReserveGuard(shard);
         earlyCancelCounter = shard.getNodeContext().getCounters().getCounter("shipping_early_cancels");
     }
 
@@ -110,13 +113,12 @@ public final class ShippingService implements ShardService {
             }
         }
 
-        /** No target bounds these, so they pause with the imports at a nearly full disk. */
         @Override
         public void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel) {
             if (session != null
                     && isActiveRemote(source, senderIncarnation)
-                    && !shard.getNodeContext().isShardImportPaused(shard.getShardId())
-                    && shard.getEngine().needsEarlyMassCancel(massCancel)) {
+                    && shard.getEngine().needsEarlyMassCancel(massCancel)
+                    && diskGuard.admitEarlyMassCancel(massCancel.accountId(), massCancel.instrumentId())) {
                 earlyCancelCounter.increment();
                 int length = commands.writeEarlyMassCancel(massCancel);
                 shard.propose(commands.getBuffer(), 0, length);
