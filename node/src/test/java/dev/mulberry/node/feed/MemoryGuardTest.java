@@ -226,7 +226,7 @@ class MemoryGuardTest {
     @Test
     void pendingCancelsOfSeveralAccountsLeaveRoomForAnother() {
         createEngines(3);
-        countAdmitted(_ -> 0, index -> commands.writeCancel(2 + index % 4, ++requestId, 0, ++requestId));
+        countAdmitted(_ -> 0, index -> commands.writeCancel(2 + index % 4, ++requestId, 0, 1_000_000L + index));
 
         assertThat(submitCommand(0, writePost(2))).isEqualTo(Verdict.ADMITTED);
         assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isBetween(ACCOUNT_LIMIT - 1, ACCOUNT_LIMIT);
