@@ -27,9 +27,6 @@ to a counter beside one clock id. A status query reads history, which an overloa
 
 **Cost.** Such a refusal can take a further round trip. A new request with an application's own id is unknown, not rejected, if the site or the shard is down.
 
-**Open.** A first copy that is still in a stalled node or network can run after the shard has said no. Until then this run equals one without a first copy, at the client
-and at the leader. A tombstone for each refused id would close that, but needs a log entry per refusal under overload, and would bar the documented retry with the same id.
-
 ## Third fix: an outdated highest id
 
 Found by an independent tester (a model). A standby session with paused reports had had one refusal. Its resend of an order that the primary process
@@ -44,7 +41,7 @@ An unanswered query is also dropped with its connection, because a node of relea
 
 **Cost.** A query per round trip and shard while other refusals continue.
 
-**Open.** A refusal for load that overtakes the report of another process's first copy is reported as a rejection. A test in `ResendTest` that is expected to fail shows it.
+A refusal for load that overtook the report of another process's first copy was still reported as a rejection.
 
 ## Fourth fix: queries deepened an overload
 
@@ -76,5 +73,27 @@ The same run then had a p99 of 5.6 s and 2,310 unknown outcomes, against 5.1 s a
 **Cost.** A field in `RequestRejected`, a feed item per account and replay, and a lookup per event. A gateway that stalls for seconds turns the refusals of an application's own ids
 into unknown outcomes. So does an instrument that does not exist.
 
-**Open.** `NONE` misses a first copy whose event has yet to reach the gateway. This is the third fix's open case, which now includes a session's first `OVERLOADED` in a shard,
-and sessions with a report window.
+## Sixth fix: a delayed event of the first copy
+
+`NONE` missed a first copy whose event had yet to reach the gateway, and the library still trusted an old answer for other refusals for load.
+
+Each feed batch now names the last request batch that the leader has received. A gateway holds a refusal that would say `NONE` until a later batch is named, and checks the id again.
+One round trip serves all sessions of the shard, and passes through no query queue. After 1 s the answer is `UNKNOWN`. `RATE_LIMIT` gets the same check, and a leader's own `OVERLOADED` follows its events anyway.
+An id that `NewRequestId` announced is not held. The library's exception is gone.
+
+**Test.** `OverloadRefusalTest.noIdIsCalledNewWhileTheEventOfItsFirstCopyIsDelayed` and `ResendTest.aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed`.
+
+**Cost.** Such a refusal of an application's own id takes a round trip inside the site, and each feed batch has 8 more bytes. When the library itself refuses one for `maxPendingRequests`, it asks the shard,
+so the third fix's unknown outcomes can return there.
+
+## Open: a first copy that has yet to arrive
+
+A first copy that is still in a stalled process, node or network can run after the shard has said no. Until then this run equals one in which the id is new, at the client and at every node, so both get the same answer.
+
+| Answer in both runs | Result |
+|---|---|
+| Rejected, and the id stays usable | The delayed copy runs. It equals, byte for byte, the retry with the same id that the protocol allows from any session |
+| Rejected, and the id is barred | That retry fails in every ordinary run, and an overloaded or leaderless shard cannot log the bar |
+| Unknown | No refusal of an application's own id is ever definite, not even an invalid price, and its documented resend gets the same answer for ever |
+
+Only the application can tell the runs apart, as it does by using `nextRequestId()` or resuming from a token. A test in `ResendTest` that is expected to fail shows it.

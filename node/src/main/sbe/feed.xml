@@ -77,6 +77,7 @@
     <field name="appliedCommandNumber" id="3" type="int64" description="Commands up to it were applied or refused"/>
     <field name="cursor" id="4" type="cursor"/>
     <field name="confirmedPosition" id="5" type="int64" description="Of this site's origin log"/>
+    <field name="receivedSequence" id="6" type="int64" sinceVersion="3" description="Of the last RequestBatch"/>
   </sbe:message>
 
   <!-- FeedBatch item: an event of an account in the subscription's filter. -->

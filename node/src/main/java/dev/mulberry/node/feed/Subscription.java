@@ -215,6 +215,7 @@ final class Subscription {
         batchEncoder
                 .subscriptionId(id)
                 .sequence(++sentSequence)
+                .receivedSequence(receivedSequence)
                 .appliedCommandNumber(appliedCommandNumber)
                 .putCursor(history.getEndPosition(0), history.getEndPosition(1), history.getEndPosition(2))
                 .confirmedPosition(history.getPosition(site, sentConfirmedIndex));

@@ -6,6 +6,7 @@ import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.CommandEncoder;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Protocol;
@@ -199,7 +200,11 @@ final class CommandQueue {
             } else if (reason == Reason.NONE && command.ruleRejection != null) {
                 rejection = command.ruleRejection;
             }
-            context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection));
+            // The leader's refusal follows its earlier events in the feed.
+            EarlierCopy earlierCopy = reason == Reason.OVERLOADED && !command.cancel
+                    ? command.getSession().getStream(shardId).checkEarlierCopy(command.requestId)
+                    : EarlierCopy.NOT_CHECKED;
+            context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection), earlierCopy);
         }
     }
 

@@ -47,10 +47,12 @@ final class Rejection {
 
     void writeRequestRejected(
             FrameWriter output, RequestRejectedEncoder encoder, long requestId, EarlierCopy earlierCopy) {
+        // Only an overloaded site must be spared a query.
+        boolean needsQuery = earlierCopy == EarlierCopy.UNKNOWN && reason != Reason.OVERLOADED;
         output.endFrame(output.beginFrame(encoder)
                 .requestId(requestId)
                 .reason(reason)
-                .earlierCopy(reason == Reason.OVERLOADED ? earlierCopy : EarlierCopy.NOT_CHECKED)
+                .earlierCopy(needsQuery ? EarlierCopy.NOT_CHECKED : earlierCopy)
                 .putDetail(detail, 0, detail.length));
     }
 

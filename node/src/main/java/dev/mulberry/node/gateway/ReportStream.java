@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.EarlierCopy;
 
 /** One session's progress through one shard's events. A loop holds one per session and shard, so it is plain data. */
 final class ReportStream {
@@ -35,5 +36,10 @@ final class ReportStream {
 
     ReportStream(Session session) {
         this.session = session;
+    }
+
+    /** Returns what the events that this gateway has received show of an earlier copy of the request {@code requestId}. */
+    EarlierCopy checkEarlierCopy(long requestId) {
+        return hasHighestRequestId && requestId > highestRequestId ? EarlierCopy.NONE : EarlierCopy.NOT_CHECKED;
     }
 }

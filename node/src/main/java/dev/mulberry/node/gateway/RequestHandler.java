@@ -257,11 +257,12 @@ final class RequestHandler {
             return false;
         }
         requestCounter.increment();
-        context.rejectRequest(
-                session,
-                requestId,
-                backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED,
-                channels.get(shardId).checkEarlierCopy(session, requestId));
+        channels.get(shardId)
+                .refuseRequest(
+                        session,
+                        requestId,
+                        session.takeNewRequestId() == requestId,
+                        backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED);
         return true;
     }
 
@@ -309,10 +310,11 @@ final class RequestHandler {
         if (rejection == null) {
             channels.get(shardId).submitCommand(command);
         } else {
-            context.rejectCommand(
-                    command,
-                    rejection,
-                    channels.get(shardId).checkEarlierCopy(command.getSession(), command.requestId));
+            channels.get(shardId).refuseRequest(command.getSession(), command.requestId, command.hasNewId, rejection);
+            if (command.withdrawable) {
+                command.getSession().getMassCancels().recordRefusal(command.requestId, command.instrumentId);
+            }
+            context.getCommandPool().releaseCommand(command);
         }
     }
 

@@ -56,6 +56,7 @@ final class ShardChannel {
     private final CommandQueue commands;
     private final CommandQueue.DuplicateListener duplicateListener;
     private final ReportDispatcher reports;
+    private final HeldRefusals heldRefusals;
     private int leaderNodeId = NodeId.NONE;
     private long term = -1;
     private long subscriptionId;
@@ -73,6 +74,7 @@ final class ShardChannel {
         progress = new ShardProgress(shardId);
         commands = new CommandQueue(context, shardId, progress);
         reports = new ReportDispatcher(context, shardId, progress);
+        heldRefusals = new HeldRefusals(context, shardId);
         subscriptionId = context.generateFirstId();
         clearBatch();
     }
@@ -106,14 +108,25 @@ final class ShardChannel {
         return commands.admitsRequest(account, isPost);
     }
 
-    /** Returns what the feed shows of an earlier copy of the session's request {@code requestId}. */
-    EarlierCopy checkEarlierCopy(Session session, long requestId) {
-        if (!session.isSubscribed()
+    /**
+     * Refuses a request, and states what the feed shows of an earlier copy.
+     *
+     * @param hasNewId whether the client has announced that there is none
+     */
+    void refuseRequest(Session session, long requestId, boolean hasNewId, Rejection rejection) {
+        if (hasNewId) {
+            context.rejectRequest(session, requestId, rejection);
+        } else if (!session.isSubscribed()
                 || !session.getStream(shardId).hasHighestRequestId
                 || session.getLastReceiveNanos() - lastReceiveNanos > MAX_FEED_AGE_NANOS) {
-            return EarlierCopy.UNKNOWN;
+            context.rejectRequest(session, requestId, rejection, EarlierCopy.UNKNOWN);
+        } else if (session.getStream(shardId).checkEarlierCopy(requestId) == EarlierCopy.NONE) {
+            heldRefusals.addRefusal(
+                    session, requestId, rejection, sentSequence + 1, context.getNowNanos() + MAX_FEED_AGE_NANOS);
+            context.requestChannelPoll(shardId);
+        } else {
+            context.rejectRequest(session, requestId, rejection);
         }
-        return requestId > session.getStream(shardId).highestRequestId ? EarlierCopy.NONE : EarlierCopy.NOT_CHECKED;
     }
 
     void submitCommand(PendingCommand command) {
@@ -196,6 +209,7 @@ final class ShardChannel {
         lastReceiveNanos = nowNanos;
         reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);
         context.getRouter().recordAnswer(shardId, nowNanos);
+        heldRefusals.onBatchAnswered(header.receivedSequence());
         commands.onBatchEnd(header.appliedCommandNumber(), nowNanos);
         answerDeadlineNanos = Loop.NO_DEADLINE;
         context.requestChannelPoll(shardId);
@@ -207,6 +221,8 @@ final class ShardChannel {
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
+        heldRefusals.expireRefusals(nowNanos);
+        probeRequested |= heldRefusals.awaitsUnsentBatch(sentSequence);
         if (commands.isExpiryDue(nowNanos)) {
             commands.expireCommands(
                     nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
@@ -218,8 +234,10 @@ final class ShardChannel {
             }
             commands.writeCommands(batch);
         }
-        boolean waiting =
-                hasItems() || !commands.isEmpty() || !reports.getReplays().isIdle();
+        boolean waiting = hasItems()
+                || !commands.isEmpty()
+                || !heldRefusals.isEmpty()
+                || !reports.getReplays().isIdle();
         long intervalNanos = waiting ? PROBE_INTERVAL_NANOS : FeedService.KEEPALIVE_INTERVAL_NANOS;
         // All channels share one grid of deadlines, so that their probes share a write per peer. A recent
         // command is about to be answered, and needs no probe.
@@ -237,6 +255,7 @@ final class ShardChannel {
         if (isEstablished()) {
             context.getCounter("gateway_resubscriptions").increment();
 
+            heldRefusals.expireRefusals(Long.MAX_VALUE);
             commands.requeueInFlight();
             reports.getReplays().clear();
             context.getSubscribedSessions().forEach(session -> {

@@ -44,6 +44,19 @@ class OverloadRefusalTest extends VenueFixture {
         assertThat(sendRefusedOrders(trader, 7)).containsExactly("7 UNKNOWN");
     }
 
+    @Test
+    void noIdIsCalledNewWhileTheEventOfItsFirstCopyIsDelayed() {
+        FakeClient otherProcess = venue.connect("a3", "trader-1");
+        venue.runMillis(20);
+        venue.silentShardId = 0;
+        buyUnits(otherProcess, 7, 1);
+
+        assertThat(sendRefusedOrders(trader, 7)).isEmpty();
+        venue.runMillis(1_020);
+
+        assertThat(describeRefusals(trader)).containsExactly("7 UNKNOWN");
+    }
+
     /** Sends orders behind a backlog in the socket, and returns the id and {@code earlierCopy} of each refusal. */
     private List<String> sendRefusedOrders(FakeClient client, long... requestIds) {
         client.unreadInput = true;
@@ -52,7 +65,11 @@ class OverloadRefusalTest extends VenueFixture {
         for (long requestId : requestIds) {
             client.buy(requestId, 0, 1);
         }
-        venue.runMillis(1);
+        venue.runMillis(5);
+        return describeRefusals(client);
+    }
+
+    private static List<String> describeRefusals(FakeClient client) {
         return client.mapMessages(
                 new RequestRejectedDecoder(), rejected -> rejected.requestId() + " " + rejected.earlierCopy());
     }
