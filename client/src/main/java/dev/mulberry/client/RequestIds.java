@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.session.PostingSites;
 import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Protocol;
 import java.security.SecureRandom;
@@ -52,6 +53,7 @@ final class RequestIds {
     }
 
     private final UnsentIds unsentIds = new UnsentIds();
+    private final PostingSites postingSites = new PostingSites();
     private final Sequence sequence;
     private final LongSupplier microsClock;
     private final RandomGenerator random;
@@ -84,6 +86,10 @@ final class RequestIds {
                         RequestIds::readClockMicros,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         logon.requestIdSlot()));
+    }
+
+    PostingSites getPostingSites() {
+        return postingSites;
     }
 
     UnsentIds getUnsentIds() {

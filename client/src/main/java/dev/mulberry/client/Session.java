@@ -216,7 +216,8 @@ public final class Session implements AutoCloseable {
                         "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
             }
             Report cancelled = outcome.reports().get(outcome.reports().size() - 1);
-            return new TargetResolver(cancel, cancelled, this::sendQuery).resolveTarget();
+            return new TargetResolver(cancel, cancelled, tracker.getRequestIds().getPostingSites(), this::sendQuery)
+                    .resolveTarget();
         });
     }
 
@@ -300,6 +301,7 @@ public final class Session implements AutoCloseable {
         driver.enqueueTask(() -> {
             SessionCore core = driver.getCore();
             core.setStartClockId(boundaryId);
+            core.setPostingSites(tracker.getRequestIds().getPostingSites());
             core.setUnsentIds(tracker.getRequestIds().getUnsentIds());
             tracker.setForeignReportFilter(core::isAwaitingStart);
         });

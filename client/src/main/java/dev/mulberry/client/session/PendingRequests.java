@@ -6,6 +6,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportDecoder;
@@ -63,6 +64,9 @@ final class PendingRequests {
 
         /** This process generated the id, and no earlier entry has sent a copy that can run. */
         boolean hasNewId;
+
+        /** The application may have sent this request before, as in an earlier session. */
+        boolean mayBeResend;
 
         /** What the refusal that ends this entry says of an earlier copy. */
         EarlierCopy earlierCopy = EarlierCopy.NOT_CHECKED;
@@ -127,6 +131,10 @@ final class PendingRequests {
     private final List<Entry> heldEntries = new ArrayList<>();
 
     private final UncertainRequests uncertainRequests;
+
+    /** The requests that the application may have sent before. A mass cancel that it also resends may have run between the two copies. */
+    private final UncertainRequests resentRequests;
+
     private final ResendDetector resendDetector;
     private final RefusalVerifier verifier;
     private final RefusalReporter refusals;
@@ -145,6 +153,7 @@ final class PendingRequests {
     private int repeatCount;
 
     private UnsentIds unsentIds = new UnsentIds();
+    private PostingSites postingSites = new PostingSites();
     private int site;
     private boolean nodeChecksRequestIds;
     private boolean subscribed;
@@ -160,11 +169,9 @@ final class PendingRequests {
             LongSupplier nanoClock) {
         acceptedMassCancels = new AcceptedMassCancels(nanoClock);
         uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
+        resentRequests = new UncertainRequests(options.getMaxPendingRequests());
         resendDetector = new ResendDetector(options);
-        verifier = new RefusalVerifier(
-                querySender,
-                nanoClock,
-                /* canPauseReports= */ options.getReportWindowBytes() != ReportWindow.UNLIMITED);
+        verifier = new RefusalVerifier(querySender, nanoClock);
         refusals = new RefusalReporter(resendDetector, verifier, uncertainRequests, listener);
         this.cursors = cursors;
         this.encoder = encoder;
@@ -178,6 +185,10 @@ final class PendingRequests {
 
     void setUnsentIds(UnsentIds unsentIds) {
         this.unsentIds = unsentIds;
+    }
+
+    void setPostingSites(PostingSites postingSites) {
+        this.postingSites = postingSites;
     }
 
     boolean isEmpty() {
@@ -199,6 +210,10 @@ final class PendingRequests {
     void addRemoteRequests(PendingRequests source) {
         isRelay = true;
         uncertainRequests.addAll(source.uncertainRequests);
+        if (source.entriesById.values().stream()
+                .anyMatch(entry -> entry.mayBeResend && entry.request instanceof MassCancel)) {
+            uncertainRequests.addAll(source.resentRequests);
+        }
         source.entriesById.values().forEach(entry -> uncertainRequests.addRequest(entry.request));
         uncertainRequests.onSiteChanged();
     }
@@ -227,7 +242,10 @@ final class PendingRequests {
         LongSupplier ageSource = acceptedMassCancels.createAgeSource(/* ageNanos= */ 0);
         for (Entry entry : selectEntries(earlier ->
                 earlier.request.requestId() <= massCancel.requestId() && earlier.expiryNanos <= expiryNanos)) {
-            uncertainRequests.addRequest(entry.request);
+            Instrument instrument = entry.request.instrument();
+            if (instrument != null && massCancel.coversInstrument(instrument.id())) {
+                uncertainRequests.addOvertakenRequest(entry.request);
+            }
             if (entry.relayedAgeMillis == null
                     && entry.request instanceof MassCancel
                     && Objects.equals(entry.request.instrument(), massCancel.instrument())) {
@@ -278,6 +296,10 @@ final class PendingRequests {
         // This copy needs the whole answer, of which the previous one has consumed a part.
         entry.uncertain = existing != null;
         entry.hasNewId = unsentIds.removeId(request.requestId());
+        entry.mayBeResend = !entry.hasNewId && resendDetector.mayHaveRun(request.requestId(), nowNanos);
+        if (entry.mayBeResend) {
+            resentRequests.addOvertakenRequest(request);
+        }
         sendEntry(entry, writer);
         putEntry(entry);
     }
@@ -309,7 +331,7 @@ final class PendingRequests {
     /** Records a report that the stream delivers for the first time. */
     void onReport(ExecutionReportDecoder report) {
         uncertainRequests.onReport(report);
-        verifier.recordReportedId(report.shard(), report.requestId());
+        resentRequests.onReport(report);
         recordStreamedReport(report.requestId(), report);
         if (report.reportType() == ReportType.CANCELLED) {
             recordStreamedReport(report.targetRequestId(), report);
@@ -375,6 +397,7 @@ final class PendingRequests {
         if (entry != null && entry.request instanceof MassCancel massCancel) {
             removeAnsweredEntry(requestId);
             uncertainRequests.onMassCancelAccepted(massCancel);
+            resentRequests.onMassCancelAccepted(massCancel);
             acceptedMassCancels.addMassCancel(massCancel, /* ageNanos= */ 0);
             if (!entry.acceptanceReported) {
                 listener.onMassCancelAccepted(massCancel);
@@ -446,12 +469,15 @@ final class PendingRequests {
         repeatAcceptedCancels();
         entriesById.values().forEach(entry -> entry.acceptanceReported = false);
         uncertainRequests.onSiteChanged();
+        resentRequests.onSiteChanged();
         abandonRequests(request -> !request.isCancel(), "the session moved to another site");
     }
 
     /** Sends, in id order, every request that has no copy in flight. */
     void onConnected(FrameWriter writer, LogonDetails logon, boolean subscribedToReports, long logonNanos) {
         site = logon.getSite();
+        uncertainRequests.onConnected(site);
+        resentRequests.onConnected(site);
         nodeChecksRequestIds = logon.requestIdSlot() != LogonDetails.NO_REQUEST_ID_SLOT;
         // A return to the home node replaces a connection that has not failed.
         onDisconnected();
@@ -705,6 +731,11 @@ final class PendingRequests {
             entry.sentAsFirstCopy = ageMillis == 0;
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
+            if (entry.mayBeResend) {
+                resentRequests.writeWithdrawals(entry.request, writer);
+            }
+        } else if (entry.request instanceof Post) {
+            postingSites.recordPosting(entry.request.requestId(), site);
         }
         entry.started |= !nodeChecksRequestIds;
         if (entry.isAwaitingStart()) {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One query runs at a time, and shards take turns. Its answer also clears the ids above the account's highest among the refusals that
  * preceded it. Another process may have sent the id of a later one since, which only its report shows, and reports can lag.
- * Only refusals for load rely on reports, because an overloaded site cannot answer a query for each.
  */
 final class RefusalVerifier {
     private static final int MAX_REFUSAL_COUNT = 65_536;
@@ -41,13 +40,11 @@ final class RefusalVerifier {
     private static final class ShardRefusals {
         final ArrayDeque<Refusal> queue = new ArrayDeque<>();
 
-        /** The highest id in an answer or a report. */
+        /** The highest id in an answer. */
         long highestId;
 
-        boolean hasAnswer;
-
         boolean isAboveHighestId(Request request) {
-            return hasAnswer && request.requestId() > highestId;
+            return request.requestId() > highestId;
         }
     }
 
@@ -55,7 +52,6 @@ final class RefusalVerifier {
     private final Long2ObjectHashMap<Request> requestsById = new Long2ObjectHashMap<>();
     private final Consumer<Query<?>> querySender;
     private final LongSupplier nanoClock;
-    private final boolean canPauseReports;
 
     /** The shards that have refusals. {@link #runningQuery} concerns the first refusal of the head. */
     private final ArrayDeque<ShardRefusals> waitingShards = new ArrayDeque<>();
@@ -64,9 +60,8 @@ final class RefusalVerifier {
     private boolean connected;
     private long nextScanNanos = Long.MAX_VALUE;
 
-    RefusalVerifier(Consumer<Query<?>> querySender, LongSupplier nanoClock, boolean canPauseReports) {
+    RefusalVerifier(Consumer<Query<?>> querySender, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        this.canPauseReports = canPauseReports;
         this.querySender = querySender;
     }
 
@@ -79,12 +74,7 @@ final class RefusalVerifier {
         }
         Instrument instrument = Objects.requireNonNull(request.instrument());
         ShardRefusals shard = refusalsByShard.computeIfAbsent(instrument.shard(), unused -> new ShardRefusals());
-        boolean isLoadRefusal = reason == Reason.OVERLOADED || reason == Reason.RATE_LIMIT;
-        if (isLoadRefusal && !canPauseReports && shard.isAboveHighestId(request)) {
-            callback.onVerified(/* mayHaveRun= */ false);
-        } else if (!connected
-                || requestsById.size() >= MAX_REFUSAL_COUNT
-                || requestsById.containsKey(request.requestId())) {
+        if (!connected || requestsById.size() >= MAX_REFUSAL_COUNT || requestsById.containsKey(request.requestId())) {
             callback.onVerified(/* mayHaveRun= */ true);
         } else {
             long expiryNanos = nanoClock.getAsLong() + TIMEOUT_NANOS;
@@ -102,13 +92,6 @@ final class RefusalVerifier {
     @Nullable
     Request findRequest(long requestId) {
         return requestsById.isEmpty() ? null : requestsById.get(requestId);
-    }
-
-    void recordReportedId(int shardId, long requestId) {
-        ShardRefusals shard = refusalsByShard.isEmpty() ? null : refusalsByShard.get(shardId);
-        if (shard != null) {
-            shard.highestId = Math.max(shard.highestId, requestId);
-        }
     }
 
     void onConnected() {
@@ -156,7 +139,6 @@ final class RefusalVerifier {
             }
             runningQuery = null;
             if (failure == null) {
-                shard.hasAnswer = true;
                 shard.highestId = Math.max(shard.highestId, status.highestRequestId());
                 completeHead(status.mayHaveRun(), coveredCount);
             } else if (failure instanceof MulberryException rejection

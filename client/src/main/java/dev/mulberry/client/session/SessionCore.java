@@ -130,6 +130,11 @@ public final class SessionCore {
         requests.setUnsentIds(unsentIds);
     }
 
+    /** Sets where this session records the sites of its postings. */
+    public void setPostingSites(PostingSites postingSites) {
+        requests.setPostingSites(postingSites);
+    }
+
     /** Returns whether the node has yet to start the request, so that a report with its id answers another process. */
     public boolean isAwaitingStart(long requestId) {
         return requests.isAwaitingStart(requestId);

@@ -33,20 +33,24 @@ public final class TargetResolver {
 
     private final Cancel cancel;
     private final Report cancelled;
+    private final PostingSites postingSites;
     private final Function<Query<List<Report>>, CompletableFuture<List<Report>>> querySender;
 
     /** @param cancelled the final report of {@code cancel} */
     public TargetResolver(
             Cancel cancel,
             Report cancelled,
+            PostingSites postingSites,
             Function<Query<List<Report>>, CompletableFuture<List<Report>>> querySender) {
         this.cancel = cancel;
         this.cancelled = cancelled;
+        this.postingSites = postingSites;
         this.querySender = querySender;
     }
 
     public CompletableFuture<Resolution> resolveTarget() {
-        return searchPeriod(0).thenApply(reports -> Resolution.of(cancelled, reports));
+        int firstPeriodIndex = postingSites.mayHaveSentToTwoSites(cancel.targetRequestId()) ? SEARCH_PERIODS.size() : 0;
+        return searchPeriod(firstPeriodIndex).thenApply(reports -> Resolution.of(cancelled, reports));
     }
 
     private CompletableFuture<List<Report>> searchPeriod(int periodIndex) {

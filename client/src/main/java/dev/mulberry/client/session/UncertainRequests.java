@@ -20,7 +20,17 @@ final class UncertainRequests {
     /** As many as a node keeps for a connection. Each delays the mass cancel, and an overload can refuse any number. */
     private static final int MAX_REFUSED_COUNT = 256;
 
-    private record Target(int instrumentId, boolean mayBeAtAnotherSite) {}
+    /** @param site where the first copy was sent */
+    private record Target(Request request, int site, boolean mayBeAtAnotherSite, boolean overtaken) {
+        int getInstrumentId() {
+            return Objects.requireNonNull(request.instrument()).id();
+        }
+
+        boolean isSettledBy(ExecutionReportDecoder report) {
+            boolean ended = report.flags().terminal() && report.reportType() != ReportType.POSTED;
+            return (ended || !overtaken) && ReportMatcher.answersRequest(report, request, site);
+        }
+    }
 
     private final TreeMap<Long, Target> targetsById = new TreeMap<>();
 
@@ -28,6 +38,7 @@ final class UncertainRequests {
     private final TreeSet<Long> refusedIds = new TreeSet<>();
 
     private final int maxCount;
+    private int site;
 
     UncertainRequests(int maxCount) {
         this.maxCount = maxCount;
@@ -50,22 +61,38 @@ final class UncertainRequests {
         }
     }
 
+    /** Adds a request that may start after a mass cancel that covers it, and so must be named for as long as it is live. */
+    void addOvertakenRequest(Request request) {
+        addRequest(request);
+        targetsById.computeIfPresent(
+                request.requestId(),
+                (requestId, target) -> new Target(
+                        target.request(), target.site(), target.mayBeAtAnotherSite(), /* overtaken= */ true));
+    }
+
     /** Returns whether {@code request} is a posting or order that was absent. */
     private boolean addTarget(Request request) {
         return (request instanceof Post || request instanceof Order)
                 && targetsById.putIfAbsent(
                                 request.requestId(),
-                                new Target(
-                                        Objects.requireNonNull(request.instrument())
-                                                .id(),
-                                        false))
+                                new Target(request, site, /* mayBeAtAnotherSite= */ false, /* overtaken= */ false))
                         == null;
     }
 
+    void onConnected(int newSite) {
+        site = newSite;
+    }
+
+    /** A report of the same id on another instrument, or from another site, does not keep the lost copy from running. */
     void onReport(ExecutionReportDecoder report) {
-        if (!targetsById.isEmpty()) {
-            targetsById.remove(
-                    report.reportType() == ReportType.CANCELLED ? report.targetRequestId() : report.requestId());
+        if (targetsById.isEmpty()) {
+            return;
+        }
+        boolean cancelled = report.reportType() == ReportType.CANCELLED;
+        Target target = targetsById.get(cancelled ? report.targetRequestId() : report.requestId());
+        if (target != null
+                && (cancelled ? target.getInstrumentId() == report.instrumentId() : target.isSettledBy(report))) {
+            targetsById.remove(target.request().requestId());
         }
     }
 
@@ -74,16 +101,17 @@ final class UncertainRequests {
     }
 
     void onSiteChanged() {
-        targetsById.replaceAll((requestId, target) -> new Target(target.instrumentId(), true));
+        targetsById.replaceAll((requestId, target) ->
+                new Target(target.request(), target.site(), /* mayBeAtAnotherSite= */ true, target.overtaken()));
     }
 
     /** Writes the frames that precede a copy of {@code massCancel}. */
     void writeWithdrawals(Request massCancel, FrameWriter writer) {
         targetsById.headMap(massCancel.requestId()).forEach((requestId, target) -> {
-            if (massCancel.coversInstrument(target.instrumentId())) {
+            if (massCancel.coversInstrument(target.getInstrumentId())) {
                 writer.endFrame(writer.beginFrame(new WithdrawRequestEncoder())
                         .massCancelId(massCancel.requestId())
-                        .instrumentId(target.instrumentId())
+                        .instrumentId(target.getInstrumentId())
                         .targetRequestId(requestId)
                         .atAllSites(Protocol.encodeBoolean(target.mayBeAtAnotherSite())));
             }
@@ -95,6 +123,7 @@ final class UncertainRequests {
         targetsById
                 .headMap(massCancel.requestId())
                 .values()
-                .removeIf(target -> !target.mayBeAtAnotherSite() && massCancel.coversInstrument(target.instrumentId()));
+                .removeIf(target ->
+                        !target.mayBeAtAnotherSite() && massCancel.coversInstrument(target.getInstrumentId()));
     }
 }

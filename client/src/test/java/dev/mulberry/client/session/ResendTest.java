@@ -11,6 +11,7 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -159,10 +160,10 @@ class ResendTest extends SessionFixture {
         assertUnreportedResendIsUnknown(OPTIONS.withReportWindow(8192), reason);
     }
 
-    @ExpectedToFail("a refusal for load relies on an earlier answer of the shard and on the reports since")
-    @Test
-    void aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed() {
-        assertUnreportedResendIsUnknown(OPTIONS, Reason.OVERLOADED);
+    @ParameterizedTest
+    @EnumSource(names = {"RATE_LIMIT", "OVERLOADED"})
+    void aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed(Reason reason) {
+        assertUnreportedResendIsUnknown(OPTIONS, reason);
     }
 
     @Test
@@ -181,13 +182,16 @@ class ResendTest extends SessionFixture {
     }
 
     @Test
-    void refusalsOfARisingCounterShareOneQuery() {
+    void refusalsOfARisingCounterDuringAQueryShareTheNextOne() {
         site.loggedIds.add(10L);
         startSession(OPTIONS);
-        LongStream.rangeClosed(11, 13).forEach(this::sendAndRefuseOrder);
+        LongStream.rangeClosed(11, 14).forEach(this::sendOrder);
+        LongStream.rangeClosed(11, 14).forEach(id -> site.getActive().sendRejection(id, Reason.RATE_LIMIT));
+        advanceMillis(5);
 
-        assertEvents("RATE_LIMIT 11", "RATE_LIMIT 12", "RATE_LIMIT 13");
-        assertThat(site.getActive().templateIds).containsOnlyOnce(RequestIdQueryDecoder.TEMPLATE_ID);
+        assertEvents("RATE_LIMIT 11", "RATE_LIMIT 12", "RATE_LIMIT 13", "RATE_LIMIT 14");
+        assertThat(Collections.frequency(site.getActive().templateIds, RequestIdQueryDecoder.TEMPLATE_ID))
+                .isEqualTo(2);
     }
 
     @ParameterizedTest

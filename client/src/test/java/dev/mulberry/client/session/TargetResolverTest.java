@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
@@ -24,11 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application has sent one id to two sites, ten seconds apart, and each has filled 10. */
-class TargetResolverTest {
+class TargetResolverTest extends SessionFixture {
     private static final long START_MICROS = 1_800_000_000_000_000L;
     private static final List<Integer> RUN_SECONDS = List.of(0, 10);
 
     private final List<Report> history = new ArrayList<>();
+    private final PostingSites postingSites = new PostingSites();
 
     @ParameterizedTest
     @ValueSource(longs = {7, START_MICROS})
@@ -47,9 +49,26 @@ class TargetResolverTest {
         assertThat(resolveFilledQuantity(START_MICROS)).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {7, START_MICROS + 15_000_000})
+    void aPostingThatThisProcessSentToBothSitesHasTheFillsOfBoth(long requestId) {
+        startSession(OPTIONS);
+        core.setPostingSites(postingSites);
+        sendRequest(Post.offer(requestId, BOND, 100, 10));
+        site = new FakeSite(1);
+        core.moveToSite(site, MovePolicy.ACCEPT_OLDER_STATE);
+        advanceMillis(10);
+        sendRequest(Post.offer(requestId, BOND, 100, 10));
+        sendRequest(Post.offer(requestId + 2, BOND, 100, 10));
+        addPostings(requestId);
+
+        assertThat(resolveFilledQuantity(requestId)).isEqualTo(20);
+        assertThat(postingSites.mayHaveSentToTwoSites(requestId + 2)).isFalse();
+    }
+
     @ExpectedToFail("only a search of all of a dealer's fills could find the first run of a counter id")
     @Test
-    void aPostingWithACounterIdHasTheFillsOfBothSites() {
+    void aPostingWithACounterIdOfAnotherProcessHasTheFillsOfBothSites() {
         addPostings(7);
 
         assertThat(resolveFilledQuantity(7)).isEqualTo(20);
@@ -70,7 +89,7 @@ class TargetResolverTest {
                 cancel.requestId(),
                 ReportType.CANCELLED,
                 report -> report.targetRequestId(targetId).reason(Reason.TARGET_CLOSED));
-        return new TargetResolver(cancel, history.get(history.size() - 1), this::answerQuery)
+        return new TargetResolver(cancel, history.get(history.size() - 1), postingSites, this::answerQuery)
                 .resolveTarget()
                 .join()
                 .getFilledQuantity();

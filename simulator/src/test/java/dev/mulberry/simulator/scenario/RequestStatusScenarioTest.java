@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Resolution;
+import dev.mulberry.client.session.PostingSites;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.TargetResolver;
 import dev.mulberry.protocol.Reason;
@@ -129,9 +130,9 @@ class RequestStatusScenarioTest extends Scenario {
         TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(posting));
         Scheduler scheduler = simulation.getCluster().getScheduler();
         long startNanos = scheduler.getNowNanos();
-        Resolution resolution = simulation.awaitResult(
-                new TargetResolver(cancel.getRequest(), cancel.getReports().getLast(), dealer::sendQuery)
-                        .resolveTarget());
+        Resolution resolution = simulation.awaitResult(new TargetResolver(
+                        cancel.getRequest(), cancel.getReports().getLast(), new PostingSites(), dealer::sendQuery)
+                .resolveTarget());
         assertThat(resolution.hasRun()).isTrue();
         assertThat(resolution.getFilledQuantity()).isEqualTo(expectedQuantity);
         return scheduler.getNowNanos() - startNanos;

@@ -1,0 +1,89 @@
+package dev.mulberry.client.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.protocol.MassCancelAcceptedEncoder;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
+import org.junit.jupiter.api.Test;
+
+/** A mass cancel names each earlier request of its session that it might otherwise miss. */
+class WithdrawalTest extends SessionFixture {
+    private static final long START_CLOCK_ID = 1_800_000_000_000_000L;
+
+    @Test
+    void onlyItsOwnReportSettlesAnOrderThatWasLostWithAConnection() {
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendOrder(2);
+        sendOrder(3);
+        killActiveNode();
+        site.getActive().sendReport(1, 1, report -> report.instrumentId(BOND.id() + 1));
+        site.getActive().sendReport(2, 1, report -> report.origin((short) 1));
+        site.getActive().sendFill(3, 2);
+
+        sendRequest(MassCancel.ofAllInstruments(4));
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aRelayedMassCancelStillNamesAnOrderThatRestsAfterItsAcceptance() {
+        FakeSite otherSite = new FakeSite(1);
+        site.otherSites.put("b1", otherSite);
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendRequest(MassCancel.ofAllInstruments(2));
+        advanceMillis(3_020);
+        otherSite.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
+        advanceMillis(5);
+        reportResting(1, 1);
+        site.getActive().withdrawnIds.clear();
+
+        site.getActive().sendRejection(2, Reason.UNAVAILABLE);
+        advanceMillis(200);
+
+        assertThat(site.getActive().massCancelAgesMillis).last().matches(ageMillis -> ageMillis > 0);
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L);
+    }
+
+    /** The first copy of the mass cancel may have run before the second copy of the order. */
+    @Test
+    void aResentMassCancelNamesTheResentOrdersThatAreLive() {
+        restartAndResendOrders();
+
+        sendRequest(MassCancel.ofAllInstruments(START_CLOCK_ID - 1));
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(START_CLOCK_ID - 4, START_CLOCK_ID - 2);
+    }
+
+    @Test
+    void aNewMassCancelNamesNoResentOrder() {
+        restartAndResendOrders();
+
+        sendRequest(MassCancel.ofAllInstruments(START_CLOCK_ID + 1));
+
+        assertThat(site.getActive().withdrawnIds).isEmpty();
+    }
+
+    /** Of the three orders, one rests, one fills and one stays unanswered. */
+    private void restartAndResendOrders() {
+        startSession(OPTIONS);
+        core.setStartClockId(START_CLOCK_ID);
+        for (int offset = 4; offset >= 2; offset--) {
+            sendOrder(START_CLOCK_ID - offset);
+        }
+        reportResting(START_CLOCK_ID - 4, 1);
+        site.getActive().sendFill(START_CLOCK_ID - 3, 2);
+    }
+
+    private void reportResting(long requestId, long position) {
+        site.getActive()
+                .sendReport(
+                        requestId,
+                        position,
+                        report -> report.reportType(ReportType.RESTING).flags().terminal(false));
+        advanceMillis(1);
+    }
+}
