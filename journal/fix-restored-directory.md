@@ -37,3 +37,18 @@ If that may precede the first logon, the resend is refused as `OUTCOME_UNKNOWN`.
 **Test.** `RestoredDirectoryTest.aDirectoryWithoutTheSessionPlacesAResentOrderOnlyIfItCannotHaveRun`.
 
 **Cost.** One more history query. An account that is new to the gateway gets that refusal for resends on the instruments that it has traded before.
+
+## Four gaps in the check
+
+An independent tester (a model) found them.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A backup started at another site during a cut, and a resent order filled at both | "Not found" was read from a history that lacked the old site | A new or moved session's search first needs a frontier after the gateway's start, within 2 s |
+| The resend of a filled order was rejected as stale | Its age was checked first | The check for a first copy precedes all others, and covers a PossDup by its OrigSendingTime |
+| A resent replace got `TARGET_CLOSED` while its replacement was live | Its target was checked first | The same |
+| A dealer's resent replace ran again | Amends did not count as unknown orders | They do |
+
+**Test.** `RestoredDirectoryTest.aResentReplaceAndAResendAtAnotherSiteAreUnknown`.
+
+**Cost.** A new or moved session's resends with unknown ids are refused while a site is cut off, unless the shard's frontier has passed the start. An idle shard logs one marker for the check.

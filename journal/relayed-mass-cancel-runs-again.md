@@ -8,7 +8,7 @@
 that it has yet to send, so those are withdrawn by name.
 
 **The FIX gateway** stored no such acceptance, so after a restart or a new logon it sent a [repeat without an age](mass-cancel-repeat-without-age.md).
-It now stores the time with the mass cancel and with the unanswered orders that it covers. The next logon states the age, and cancels those orders
+It now stores the time with the mass cancel. The next logon states the age, and cancels the unanswered orders that it covers
 instead of resending them (`RelayedMassCancelTest`). The library keeps a stated age when a later mass cancel supersedes that one (`CancelAdmissionTest`).
 It also cancels a covered order that its own site ran after the relay, which the age would spare.
 

@@ -155,7 +155,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void onLogoutRequested() {
-        confirmLogoutWithin(MAX_LOGOUT_DELAY_MILLIS);
+        confirmLogoutWithin(
+                MAX_LOGOUT_DELAY_MILLIS, Objects.requireNonNull(bridge).saveResumeToken());
     }
 
     @Override
@@ -252,18 +253,21 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         SessionLayer layer =
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
+        ageSeconds = 0;
         state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
         if (state.messages().isNewSession()) {
             state.restoreGuard().recordFirstLogon(context.startMillis());
         }
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
+        state.restoreGuard().recordSite(context.startMillis(), venue.getLogon().getSite());
         InstrumentDirectory directory = context.client().getInstrumentDirectory();
         UnknownOrderCheck check = new UnknownOrderCheck(
                 state.restoreGuard(),
                 venue.getLogon().accountId(),
                 () -> state.cursor().readResumePoint().token(),
                 venue::getHistory,
+                venue::getDigest,
                 context.eventLoop());
         unknownOrderCheck.complete(check);
         OrderEntry orders = new OrderEntry(
@@ -300,17 +304,20 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     /** The venue session ends with the connection, so a cancel that is still on its way would wait for the next logon. */
-    private void confirmLogoutWithin(int remainingMillis) {
+    private void confirmLogoutWithin(int remainingMillis, Future<?> tokenSaved) {
         if (disconnected) {
             return;
         }
-        if (remainingMillis <= 0 || Objects.requireNonNull(router).orders().areRequestsAcknowledged()) {
+        if (remainingMillis <= 0
+                || (tokenSaved.isDone()
+                        && Objects.requireNonNull(router).orders().areRequestsAcknowledged())) {
             Objects.requireNonNull(session).confirmLogout();
         } else {
             context.eventLoop()
                     .schedule(
                             () -> context.commit()
-                                    .runStep(() -> confirmLogoutWithin(remainingMillis - LOGOUT_POLL_MILLIS)),
+                                    .runStep(() ->
+                                            confirmLogoutWithin(remainingMillis - LOGOUT_POLL_MILLIS, tokenSaved)),
                             LOGOUT_POLL_MILLIS,
                             TimeUnit.MILLISECONDS);
         }

@@ -4,6 +4,7 @@ import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.testbed.cluster.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,43 @@ class RestoredDirectoryTest {
                 trader.expectMessage("150=0");
                 trader.sendRequest("D", "97=Y|11=lost|" + lostOrder);
                 assertThat(trader.expectMessage("150=0")).doesNotContain("|97=Y|");
+            }
+        }
+    }
+
+    @Test
+    void aResentReplaceAndAResendAtAnotherSiteAreUnknown(@TempDir Path directory) throws Exception {
+        try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
+            String offer = "54=2|40=2|44=100|" + venue.addInstrument();
+            String otherOffer = "54=2|40=2|44=100|38=10|" + venue.addInstrument();
+            String account = venue.addAccount(AccountRole.DEALER);
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 2);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("D", "11=offer|38=10|" + offer);
+                dealer.expectMessage("150=0");
+            }
+            copyDirectory(directory.resolve("fix-" + ORIGINAL_GATEWAY), directory.resolve("fix-" + RESTORED_GATEWAY));
+            venue.getCluster().applyFault(Fault.parse("partition", "c", ""));
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 2);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("G", "11=raise|41=offer|38=20|" + offer);
+                dealer.expectMessage("150=5");
+                dealer.sendRequest("D", "11=other|" + otherOffer);
+                dealer.expectMessage("150=0");
+            }
+
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("D", "97=Y|11=other|" + otherOffer);
+                assertThat(dealer.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+            }
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 2);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.expectMessage("150=5");
+                dealer.sendRequest("G", "97=Y|11=raise|41=offer|38=20|" + offer);
+                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
+                dealer.sendRequest("G", "97=Y|11=next|41=unstored|38=30|" + offer);
+                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.mulberry.fix;
 import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.order.ReportCursor;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.protocol.AccountRole;
@@ -23,14 +24,40 @@ class ResumePointTest extends SharedVenueFixture {
     @Test
     void aFirstLogonIsStoredWithTheStartOfEveryStream() throws Exception {
         SessionId id = new SessionId(venue.addAccount(AccountRole.OPERATOR), /* dropCopy= */ true);
-        GatewayContext context = venue.getContext(0);
 
         venue.logOn(0, id.account(), "50=DROPCOPY|").close();
 
-        ReportCursor.ResumePoint resumePoint = CompletableFuture.supplyAsync(
+        assertThat(readResumePoint(id).replayedShardMask() & ALL_SHARDS).isZero();
+    }
+
+    /** Otherwise a session with short connections keeps its first token, until that has expired. */
+    @Test
+    void aLogoutStoresATokenThatCoversTheLastReport() throws Exception {
+        SessionId id = new SessionId(venue.addAccount(AccountRole.TRADER), /* dropCopy= */ false);
+        String bond = venue.addInstrument();
+        try (FixClient trader = venue.logOn(0, id.account(), "")) {
+            long firstPositionSum = sumDeliveredPositions(id);
+            trader.sendRequest("D", "11=order|54=1|40=2|44=100|38=10|" + bond);
+            trader.expectMessage("150=0");
+
+            trader.sendMessage("5", "58=done");
+            trader.expectMessage("35=5");
+
+            assertThat(sumDeliveredPositions(id)).isGreaterThan(firstPositionSum);
+        }
+    }
+
+    private long sumDeliveredPositions(SessionId id) throws Exception {
+        ResumeToken token = readResumePoint(id).token();
+        return token.getDeliveredCursor(0).getPosition(0)
+                + token.getDeliveredCursor(1).getPosition(0);
+    }
+
+    private ReportCursor.ResumePoint readResumePoint(SessionId id) throws Exception {
+        GatewayContext context = venue.getContext(0);
+        return CompletableFuture.supplyAsync(
                         () -> context.peekSessionState(id).cursor().readResumePoint(), context.eventLoop())
                 .get();
-        assertThat(resumePoint.replayedShardMask() & ALL_SHARDS).isZero();
     }
 
     @ParameterizedTest

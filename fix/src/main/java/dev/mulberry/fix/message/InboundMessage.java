@@ -156,11 +156,16 @@ public final class InboundMessage extends InboundFields {
         queueDelay = Duration.between(arrivalTime, now);
     }
 
-    /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */
-    public void requireFresh(Duration maxAge) throws RequestRefusal {
-        Duration ageAtArrival = originalSendingTime == null || sendingTime == null
+    /** Returns the time from OrigSendingTime to SendingTime, or zero. */
+    public Duration computeResendDelay() {
+        return originalSendingTime == null || sendingTime == null
                 ? Duration.ZERO
                 : Duration.between(originalSendingTime, sendingTime);
+    }
+
+    /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */
+    public void requireFresh(Duration maxAge) throws RequestRefusal {
+        Duration ageAtArrival = computeResendDelay();
         requireAgeWithin("OrigSendingTime", ageAtArrival, maxAge);
         requireAgeWithin("the queued message", ageAtArrival.plus(queueDelay), maxAge);
         requireAgeWithin("the delayed message", ageAtArrival.plus(delaySinceSending), maxAge);

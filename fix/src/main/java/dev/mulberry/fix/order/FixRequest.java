@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal the answer to a client's request that was rejected
  * @param pendingEventId the event that reported an amend as pending, if any
  * @param acceptanceMicros when a mass cancel was first accepted, or 0
- * @param relayMicros when another site accepted the relayed copy of this mass cancel, or of one that covers this request, or 0
+ * @param relayMicros when another site accepted the relayed copy of this mass cancel, or of one that covers it, or 0
  */
 record FixRequest(
         long id,

@@ -33,7 +33,7 @@ final class MassCancelRepeats {
         closeSuperseded(massCancel);
     }
 
-    /** Returns a task that stores another site's acceptance with {@code massCancel}, and with the unanswered requests that it covers. */
+    /** Returns a task that stores another site's acceptance with {@code massCancel}, and with the earlier mass cancels that it covers. */
     PagedTask recordRelay(MassCancel massCancel) {
         long timeMicros = readClockMicros();
         return orders.scanOpenRequests(request -> {
@@ -42,7 +42,7 @@ final class MassCancelRepeats {
                     : request.terms().isInScope(massCancel.instrument());
             if (inScope
                     && request.id() <= massCancel.requestId()
-                    && (request.createsOrder() || request.kind() == FixRequest.Kind.MASS_CANCEL)
+                    && request.kind() == FixRequest.Kind.MASS_CANCEL
                     && !request.isCoveredByRelay()) {
                 orders.addRequest(request.withRelayTime(timeMicros));
             }

@@ -174,10 +174,9 @@ final class QuoteTranslator {
         List<FixOrder> lastSides = listLastSides(change.entry().getSymbol());
         try {
             requireEntryCount(entryCount);
+            unknownOrderCheck.requireFirstCopy(
+                    message, directory.findBySymbol(change.entry().getSymbol()));
             List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
-            if (!sides.isEmpty()) {
-                unknownOrderCheck.requireFirstCopy(message, sides.getFirst().instrument());
-            }
             Map<Side, FixOrder> currentSides = new EnumMap<>(Side.class);
             lastSides.stream()
                     .filter(FixOrder::isCurrentQuote)

@@ -123,7 +123,11 @@ final class RequestTranslator {
     }
 
     private void translateRequest(String clOrdId, InboundMessage message) throws RequestRefusal {
-        switch (message.getType()) {
+        String type = message.getType();
+        if (type.equals(MsgType.ORDER_SINGLE) || type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
+            unknownOrderCheck.requireFirstCopy(message, directory.findBySymbol(message.getSymbol()));
+        }
+        switch (type) {
             case MsgType.ORDER_SINGLE ->
                 venue.sendNewOrder(
                         clOrdId, parseTerms(message, 0), Booking.parseBooking(message), /* replacedRequestId= */ 0);
@@ -235,7 +239,6 @@ final class RequestTranslator {
         if (venue.isDealer() && terms.timeInForce() != TimeInForce.DAY) {
             throw new RequestRefusal(Reason.INVALID_ARGUMENT, "a dealer's TimeInForce must be 0 (day)");
         }
-        unknownOrderCheck.requireFirstCopy(message, terms.instrument());
         return terms;
     }
 

@@ -18,11 +18,18 @@ public final class RestoreGuard {
     private static final String GATEWAY_START_MILLIS = "gateway_start_millis";
     private static final String UNCERTAIN_UNTIL_MILLIS = "uncertain_until_millis";
     private static final String UNRECORDED_UNTIL_MILLIS = "unrecorded_until_millis";
+    private static final String SITE = "site";
+    private static final String SITE_CHANGE_MILLIS = "site_change_millis";
     private static final String LAST_EARLIER_REQUEST_ID = "last_earlier_request_id";
     private static final String UNKNOWN_ORDER_PREFIX = "unknown_order_millis_";
 
-    private static final Set<ReportType> ORDER_REPORT_TYPES =
-            Set.of(ReportType.POSTED, ReportType.QUEUED, ReportType.RESTING, ReportType.FILL);
+    private static final Set<ReportType> ORDER_REPORT_TYPES = Set.of(
+            ReportType.POSTED,
+            ReportType.QUEUED,
+            ReportType.RESTING,
+            ReportType.FILL,
+            ReportType.AMEND_PENDING,
+            ReportType.AMENDED);
 
     private final SessionProperties properties;
     private final OrderStore orders;
@@ -44,6 +51,19 @@ public final class RestoreGuard {
     /** Records that the directory lacked the session, which may have traded through a lost directory or since a backup. */
     public void recordFirstLogon(long gatewayStartMillis) {
         properties.writeNumber(UNRECORDED_UNTIL_MILLIS, gatewayStartMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
+    }
+
+    /** A new session counts as moved, because its earlier site is unknown. */
+    public void recordSite(long gatewayStartMillis, int site) {
+        if (properties.readNumber(SITE, -1) != site) {
+            properties.writeNumber(SITE, site);
+            properties.writeNumber(SITE_CHANGE_MILLIS, gatewayStartMillis);
+        }
+    }
+
+    /** Returns the timestamp up to which the session may have traded at another site, or 0. */
+    long getSiteChangeTimestamp() {
+        return TimeUnit.MILLISECONDS.toNanos(properties.readNumber(SITE_CHANGE_MILLIS, 0));
     }
 
     /** Returns whether the ClOrdID of an order from before the session's first logon in this directory would still be remembered. */
@@ -85,13 +105,16 @@ public final class RestoreGuard {
         return measureAgeMillis(UNKNOWN_ORDER_PREFIX + instrument.id()) < OrderStore.RETENTION.toMillis();
     }
 
-    /** Returns whether the first copy of {@code message} may be from the uncertain period. An older duplicate is refused as stale. */
+    /** Returns whether the first copy of {@code message} may be from the uncertain period. */
     boolean mayRepeatUncertainMessage(InboundMessage message) {
         long ageMillis = Math.min(measureAgeMillis(UNCERTAIN_UNTIL_MILLIS), measureAgeMillis(UNRECORDED_UNTIL_MILLIS));
         return message.getHeader().isFlagSet(PossResend.FIELD)
                 ? ageMillis < OrderStore.RETENTION.toMillis()
                 : message.getHeader().isFlagSet(PossDupFlag.FIELD)
-                        && ageMillis < VenueRequests.MAX_RESEND_AGE.toMillis();
+                        && ageMillis
+                                < VenueRequests.MAX_RESEND_AGE
+                                        .plus(message.computeResendDelay())
+                                        .toMillis();
     }
 
     private long measureAgeMillis(String propertyName) {

@@ -20,21 +20,30 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one connection from placing a resent order that a run which its directory lacks has placed. {@link RestoreGuard} knows the
  * reports before the saved resume token. Requests overtake the replay of the others, so those are read from the history.
  */
 public final class UnknownOrderCheck {
-    private static final Set<String> ORDER_EVENT_TYPES = Set.of("POSTED", "ORDER_QUEUED", "ORDER_RESTING", "FILL");
+    private static final Set<String> ORDER_EVENT_TYPES = Set.of(
+            "POSTED", "ORDER_QUEUED", "ORDER_RESTING", "FILL", "AMEND_REQUESTED", "REDUCTION_STARTED", "AMENDED");
+
+    private static final int FRONTIER_TIMEOUT_MILLIS = 2_000;
+    private static final int FRONTIER_POLL_MILLIS = 100;
 
     private final Map<Instrument, CompletableFuture<Boolean>> searchesByInstrument = new HashMap<>();
     private final RestoreGuard guard;
     private final int accountId;
     private final Supplier<ResumeToken> savedToken;
     private final Function<HistoryQuery, CompletableFuture<HistoryPage>> history;
+    private final BiFunction<Integer, Long, CompletableFuture<?>> digests;
     private final Executor eventLoop;
 
     public UnknownOrderCheck(
@@ -42,11 +51,13 @@ public final class UnknownOrderCheck {
             int accountId,
             Supplier<ResumeToken> savedToken,
             Function<HistoryQuery, CompletableFuture<HistoryPage>> history,
+            BiFunction<Integer, Long, CompletableFuture<?>> digests,
             Executor eventLoop) {
         this.guard = guard;
         this.accountId = accountId;
         this.savedToken = savedToken;
         this.history = history;
+        this.digests = digests;
         this.eventLoop = eventLoop;
     }
 
@@ -60,14 +71,16 @@ public final class UnknownOrderCheck {
         return searchesByInstrument
                 .compute(
                         instrument,
-                        (_, search) ->
-                                search == null || search.isCompletedExceptionally() ? searchAllPeriods(query) : search)
+                        (_, search) -> search == null || search.isCompletedExceptionally()
+                                ? awaitOtherSites(query, FRONTIER_TIMEOUT_MILLIS)
+                                        .thenComposeAsync(_ -> searchAllPeriods(query), eventLoop)
+                                : search)
                 .handle((_, _) -> true);
     }
 
-    /** Refuses {@code message}, which the directory does not know, if it may repeat an order on {@code instrument}. */
-    void requireFirstCopy(InboundMessage message, Instrument instrument) throws RequestRefusal {
-        if (!message.isPossibleRepeat() || !guard.mayRepeatUncertainMessage(message)) {
+    /** Refuses {@code message}, which the directory does not know, if it may repeat an order on {@code instrument}. Any other refusal would say that no copy ran. */
+    void requireFirstCopy(InboundMessage message, @Nullable Instrument instrument) throws RequestRefusal {
+        if (instrument == null || !message.isPossibleRepeat() || !guard.mayRepeatUncertainMessage(message)) {
             return;
         }
         CompletableFuture<Boolean> search = searchesByInstrument.get(instrument);
@@ -83,6 +96,27 @@ public final class UnknownOrderCheck {
 
     RestoreGuard getGuard() {
         return guard;
+    }
+
+    /** Returns a future that fails unless this site has all events from before the session came here. A digest query advances an idle frontier. */
+    private CompletableFuture<Void> awaitOtherSites(HistoryQuery query, int remainingMillis) {
+        long timestamp = guard.getSiteChangeTimestamp();
+        if (timestamp == 0) {
+            return CompletableFuture.allOf();
+        }
+        if (remainingMillis < 0) {
+            return CompletableFuture.failedFuture(new TimeoutException("the frontier is before " + timestamp));
+        }
+        Executor delayedLoop =
+                CompletableFuture.delayedExecutor(FRONTIER_POLL_MILLIS, TimeUnit.MILLISECONDS, eventLoop);
+        return history.apply(query)
+                .thenCompose(page -> page.frontier() >= timestamp
+                        ? CompletableFuture.allOf()
+                        : digests.apply(query.shard(), timestamp)
+                                .handle((_, _) -> true)
+                                .thenComposeAsync(
+                                        _ -> awaitOtherSites(query, remainingMillis - FRONTIER_POLL_MILLIS),
+                                        delayedLoop));
     }
 
     private CompletableFuture<Boolean> searchAllPeriods(HistoryQuery afterToken) {

@@ -89,12 +89,17 @@ public final class VenueBridge implements SessionListener {
     }
 
     /** Shortens the next replay. The token is taken on the listener's thread, so it queues behind the reports it covers. */
-    public void saveResumeToken() {
+    public CompletableFuture<Boolean> saveResumeToken() {
         Session session = venueSession.join();
+        CompletableFuture<Boolean> saved = new CompletableFuture<>();
         session.getExecutor().execute(() -> {
             ResumeToken token = session.getResumeToken().join();
-            steps.addStep(() -> getCursor().saveResumeToken(token));
+            steps.addStep(() -> {
+                getCursor().saveResumeToken(token);
+                saved.complete(true);
+            });
         });
+        return saved;
     }
 
     public void close() {

@@ -14,10 +14,8 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -161,7 +159,13 @@ final class VenueRequests {
     PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
         long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
         Set<Long> orderIdsWithCancel = new HashSet<>();
-        List<FixRequest> relayedMassCancels = new ArrayList<>();
+        MassCancelScopes openMassCancels = new MassCancelScopes();
+        MassCancelScopes relayedMassCancels = new MassCancelScopes();
+        PagedTask massCancelScan = orders.scanOpenRequests(request -> {
+            if (request.kind() == Kind.MASS_CANCEL) {
+                openMassCancels.addMassCancel(request);
+            }
+        });
         PagedTask requestScan = orders.scanOpenRequests(request -> {
             boolean stale = request.id() < oldestResendableId
                     || request.site() != getLogon().getSite();
@@ -177,8 +181,10 @@ final class VenueRequests {
                 massCancelRepeats.repeatMassCancel(request);
             } else if (stale && request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);
-            } else if ((stale || request.isCoveredByRelay()) && request.createsOrder()) {
-                // A mass cancel with an age would spare a resent order.
+            } else if (request.createsOrder()
+                    && (stale
+                            || openMassCancels.coversRequest(request.id(), Objects.requireNonNull(request.terms())))) {
+                // The mass cancel may have run, and its repeat would then spare a resent order.
                 withdrawOrder(request);
                 orderIdsWithCancel.add(request.orderId());
             } else if (request.createsOrder() && request.id() != request.orderId()) {
@@ -186,18 +192,16 @@ final class VenueRequests {
             } else {
                 if (request.isCoveredByRelay()) {
                     massCancelRepeats.restoreRelayAge(request);
-                    relayedMassCancels.add(request);
+                    relayedMassCancels.addMassCancel(request);
                 }
                 resentRequestIds.add(request.id());
                 sendAfterCommit(request.toVenueRequest());
             }
         });
         // The site that made a cancel pending may have been lost before the others imported it.
-        return requestScan.andThen(orders.scanOpenOrders(order -> {
+        return massCancelScan.andThen(requestScan).andThen(orders.scanOpenOrders(order -> {
             boolean withdrawn = order.quote() != null && order.quote().withdrawn();
-            boolean coveredByRelay = relayedMassCancels.stream()
-                    .anyMatch(massCancel -> order.liveRequestId() < massCancel.id()
-                            && order.terms().isInScope(massCancel.getScope()));
+            boolean coveredByRelay = relayedMassCancels.coversRequest(order.liveRequestId(), order.terms());
             if ((withdrawn || coveredByRelay || order.state() == FixOrder.State.PENDING_CANCEL)
                     && !orderIdsWithCancel.contains(order.id())) {
                 cancelOrder(order);

@@ -191,6 +191,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                         getLogon().accountId(),
                         () -> ResumeToken.PRESENT,
                         _ -> new CompletableFuture<>(),
+                        (_, _) -> new CompletableFuture<>(),
                         channel.eventLoop()),
                 commit,
                 memory,

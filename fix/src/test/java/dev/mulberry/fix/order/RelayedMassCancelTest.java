@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway restarts after another site has accepted a mass cancel, which the session's own site has yet to answer. */
@@ -60,14 +62,18 @@ class RelayedMassCancelTest implements VenueSession {
         assertThat(sentRequests).map(Request::requestId).containsExactly(1L, 2L, 3L);
     }
 
-    @Test
-    void unansweredPostingThatItCoversIsCancelledInsteadOfResent() throws IOException {
+    /** Without a relay, the session's own site may have refused the posting and run the mass cancel. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unansweredPostingThatItCoversIsCancelledInsteadOfResent(boolean relayed) throws IOException {
         runGateway(requests -> {
             sendPosting(requests, "covered", BOND);
             sendPosting(requests, "other", NOTE);
             requests.sendMassCancel("relayed", BOND, null);
             sendPosting(requests, "later", BOND);
-            PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
+            if (relayed) {
+                PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
+            }
         });
 
         runGateway(RelayedMassCancelTest::resumeRequests);

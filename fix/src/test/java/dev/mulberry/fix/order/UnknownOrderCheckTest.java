@@ -35,6 +35,7 @@ class UnknownOrderCheckTest {
                         startCursors.add(query.after());
                         return new CompletableFuture<>();
                     },
+                    (_, _) -> new CompletableFuture<>(),
                     Runnable::run);
             savedToken.set(ResumeTokens.createTokenAfter(new EventId(0, 0, 7)));
 
