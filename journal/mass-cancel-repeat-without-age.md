@@ -17,7 +17,7 @@ An id that is the current time rules that out. The home reports `SUSPENDED`, not
 copies are known, and the posting is cancelled or `RESUMED`. Both runs get a right answer.
 
 **Still open.** The repeat ends resting orders, and postings whose ids are lower or from another sequence. For those ids the two runs are an ordinary mass cancel and a repeat.
-Holding them would withhold every `CANCEL_PENDING` at a cut-off site. An order has no suspended state to report, and its trader would wait for the heal instead of getting a final answer at once.
+I tried holding them. That passed the open test, but an ordinary mass cancel at a cut-off site then gave no `CANCEL_PENDING` until the heal (`postingWithAnEarlierIdIsCancelledAtOnce` failed). An order has no suspended state to report, and its trader would wait for the heal instead of getting a final answer at once.
 A sender avoids all this with `Session.repeatMassCancel` or `ageMillis`, as the library and the FIX gateway do for their own repeats.
 
 **Tests.** `HeldPostingTest`, and `DelayedCancelTest.repeatWithoutAgeAtACutOffSiteSparesLaterPostings`. The simulator and the audit took the copy that a site applied first
