@@ -17,11 +17,11 @@ show that it was still closed when the other site ran the close.
 **Cost.** The rule compares two sites' clocks.
 
 **Second fix.** If c resumed no later than 1 s after the other side's close, that close still ran at the heal. The margin is now dropped if the
-restriction was given again while it was in force: that is a change on both sides, and its [cut-off](missed-change-with-equal-number.md) ends whatever preceded it
-(`MissedChangeScenarioTest.briefCloseOnBothSidesRunsOnceAfterAMissedResume`).
+site knows one that the change's author had not seen, which a count in the change shows. That is a change on both sides, and its [cut-off](missed-change-with-equal-number.md) ends whatever preceded it
+(`MissedChangeScenarioTest.briefCloseOnBothSidesRunsOnceAfterAMissedResume`). My first version counted any repeat, so a retry from before the cut let a site skip a close that it had missed
+(`repeatFromBeforeTheCutIsNoCloseOnBothSides`).
 
 **Open.** The close still runs if, by the two clocks, c resumed before it (`briefCloseOnBothSidesRunsOnceWhateverTheClockOffsets`). The same changes with the same times
 result from exact clocks if c's operator only repeated the first close and resumed, and the other side closed afterwards. That close was missed, and must run.
 
-The checker's exemption has no margin of 1 s, because it compares event timestamps, which can differ by as much from the commands' times.
 `MissedChangeScenarioTest.missedCloseIsSkippedOnlyIfTheEarlierOneOutlastedItByOneSecond` checks the margin.

@@ -63,6 +63,7 @@
     <field name="kind" id="1" type="RestrictionKind"/>
     <field name="subjectId" id="2" type="int32"/>
     <field name="disableNumber" id="3" type="int32" sinceVersion="3" description="Equal for repeats of one disable; 0 if unnumbered"/>
+    <field name="seenDisableCount" id="4" type="int32" sinceVersion="3" description="How many disables of the account the author had applied"/>
   </sbe:message>
 
   <sbe:message name="RemoveRestriction" id="6" description="Reverses one AddRestriction">
@@ -101,6 +102,7 @@
   <sbe:message name="CloseVenue" id="15" sinceVersion="2" description="Follows a halt of the venue; each site expires its waiting orders">
     <field name="cancelPostings" id="1" type="uint8"/>
     <field name="closeNumber" id="2" type="int32" sinceVersion="3" description="Equal for repeats of one close; 0 if unnumbered"/>
+    <field name="seenCloseCount" id="3" type="int32" sinceVersion="3" description="How many numbered closes the author had applied"/>
   </sbe:message>
 
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->

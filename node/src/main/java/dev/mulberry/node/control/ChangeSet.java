@@ -152,20 +152,20 @@ public final class ChangeSet {
 
     /** Always adds a change: a concurrent resume elsewhere removes an existing restriction, but not this one. */
     void addRestriction(Restriction restriction) {
+        boolean isDisable = restriction.kind() == RestrictionKind.ACCOUNT_DISABLE;
         endChange(beginChange(new AddRestrictionEncoder())
                 .kind(restriction.kind())
                 .subjectId(restriction.subjectId())
-                .disableNumber(
-                        restriction.kind() == RestrictionKind.ACCOUNT_DISABLE
-                                ? state.chooseDisableNumber(restriction.subjectId())
-                                : 0));
+                .disableNumber(isDisable ? state.chooseDisableNumber(restriction.subjectId()) : 0)
+                .seenDisableCount(isDisable ? state.countDisables(restriction.subjectId()) : 0));
     }
 
     void closeVenue(boolean cancelPostings, int siteRulesVersion) {
         addRestriction(new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS));
         endChange(beginChange(new CloseVenueEncoder())
                 .cancelPostings((short) (cancelPostings ? 1 : 0))
-                .closeNumber(state.getCloses().chooseNumber(siteRulesVersion)));
+                .closeNumber(state.getCloses().chooseNumber(siteRulesVersion))
+                .seenCloseCount(state.getCloses().getNumberedCloseCount()));
     }
 
     void removeRestriction(Restriction restriction) {

@@ -71,7 +71,12 @@ final class CloseNumbers {
         lastHaltIdsBySite[site] = haltId;
     }
 
-    void onClose(Close close, long version) {
+    int getNumberedCloseCount() {
+        return numbers.getAddedCount();
+    }
+
+    /** @param seenCloseCount the author's {@link #getNumberedCloseCount} */
+    void onClose(Close close, long version, int seenCloseCount) {
         if (close.number() <= UNNUMBERED) {
             unnumberedCount++;
             unnumberedPostingCount += close.cancelPostings() ? 1 : 0;
@@ -82,9 +87,10 @@ final class CloseNumbers {
         long wallNanos = closeWallNanos.add(close.attribution().wallNanos())
                 ? close.attribution().wallNanos()
                 : Long.MAX_VALUE;
-        numbers.onAdded(close.number(), version, wallNanos);
+        boolean isOnBothSides = seenCloseCount < getNumberedCloseCount();
+        numbers.onAdded(close.number(), version, wallNanos, isOnBothSides);
         if (close.cancelPostings()) {
-            postingNumbers.onAdded(close.number(), version, wallNanos);
+            postingNumbers.onAdded(close.number(), version, wallNanos, isOnBothSides);
         }
     }
 

@@ -88,6 +88,10 @@ final class ReferenceState {
         return getDisableNumbers(accountId).getHighestNumber() + (data.isDisabled(accountId) ? 0 : 1);
     }
 
+    int countDisables(int accountId) {
+        return getDisableNumbers(accountId).getAddedCount();
+    }
+
     /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
     long getOwnInstallationId() {
         return log.getChanges().getFirst().getId();
@@ -177,7 +181,8 @@ final class ReferenceState {
                             numbers -> numbers.onAdded(
                                     added.disableNumber(),
                                     log.getHead().count(),
-                                    change.getAttribution().wallNanos()));
+                                    change.getAttribution().wallNanos(),
+                                    added.seenDisableCount() < numbers.getAddedCount()));
                 }
                 advanceRestrictionVersion(change);
             }
@@ -202,7 +207,8 @@ final class ReferenceState {
                 closes.onClose(
                         new CloseNumbers.Close(
                                 close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()),
-                        log.getHead().count());
+                        log.getHead().count(),
+                        close.seenCloseCount());
                 data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
                 advanceRestrictionVersion(change);
             }

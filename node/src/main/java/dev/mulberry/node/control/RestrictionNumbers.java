@@ -22,8 +22,12 @@ final class RestrictionNumbers {
     /** The time of the command that ended the restriction {@link #dueNumber} at this site. */
     private long endWallNanos = NOT_ENDED;
 
-    /** Whether {@link #dueNumber} was given again while it was in force, as by an operator who gives the next one on both sides. */
-    private boolean repeated;
+    private int addedCount;
+
+    /** Returns how many restrictions of this kind this site knows, repeats included. */
+    int getAddedCount() {
+        return addedCount;
+    }
 
     int getHighestNumber() {
         return highestNumber;
@@ -38,18 +42,21 @@ final class RestrictionNumbers {
         return inForce ? highestNumberVersion : dueVersion;
     }
 
-    /** A restriction without a positive {@code number} is never taken for a repeat. */
-    void onAdded(int number, long version, long wallNanos) {
+    /**
+     * A restriction without a positive {@code number} is never taken for a repeat.
+     *
+     * @param isOnBothSides whether this site knows one that the author had not seen
+     */
+    void onAdded(int number, long version, long wallNanos, boolean isOnBothSides) {
+        addedCount++;
         if (number > 0 && number <= highestNumber) {
-            repeated |= number == dueNumber && endWallNanos == NOT_ENDED;
             return;
         }
         inForce = true;
         highestNumber = Math.max(number, highestNumber);
         highestNumberVersion = version;
-        long marginNanos = repeated ? 0 : 2 * ClockGuard.MAX_OFFSET_NANOS;
+        long marginNanos = isOnBothSides ? 0 : 2 * ClockGuard.MAX_OFFSET_NANOS;
         if (number <= 0 || endWallNanos == NOT_ENDED || wallNanos >= endWallNanos - marginNanos) {
-            repeated = false;
             dueNumber = highestNumber;
             dueVersion = version;
             endWallNanos = NOT_ENDED;

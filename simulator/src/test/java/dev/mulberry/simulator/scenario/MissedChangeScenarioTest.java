@@ -153,6 +153,13 @@ class MissedChangeScenarioTest extends Scenario {
     }
 
     @Test
+    void repeatFromBeforeTheCutIsNoCloseOnBothSides() {
+        runCommand("a", "close", "");
+
+        assertThat(isSecondCloseRunAtTheHeal(List.of("a"), 500)).isTrue();
+    }
+
+    @Test
     void renumberedCloseRunsAtASiteThatReceivesItWithItsResume() {
         Fault cut = dropMessages(Links.around("c"));
         runCommand("a", "close", "");
