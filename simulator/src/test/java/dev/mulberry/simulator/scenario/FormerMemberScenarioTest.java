@@ -38,7 +38,6 @@ class FormerMemberScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail
     void secondGroupWithAHigherTermDoesNotTakeTheLinksOfTheCurrentOne() {
         replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6, 3, 3));
         for (int restartCount = 0; restartCount < 6; restartCount++) {

@@ -15,7 +15,9 @@ import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +138,39 @@ class SiteRollbackScenarioTest extends Scenario {
         runCommand("a", "site.retire", "c");
 
         assertThat(status).contains("Restore the current disks");
+    }
+
+    @Test
+    void siteThatLosesPowerDuringACutFillsAfterTheHeal() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        Fault cut = dropMessages(Links.around("c"));
+        runForMillis(3000);
+
+        cyclePower("c");
+        cut.heal();
+        runForMillis(5000);
+
+        assertThat(buyLocally(connectTrader("c"), 5)).isEqualTo(5);
+    }
+
+    @Test
+    void idleClusterStartsOnBackupsThatWereTakenSecondsApart() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        Map<SimulatedNode, MemoryFileSystem> backupsByNode = new LinkedHashMap<>();
+        for (String site : simulation.getLiveSiteNames()) {
+            runForMillis(3000);
+            simulation
+                    .getNodes(site)
+                    .forEach(node -> backupsByNode.put(node, node.getDisk().copy()));
+        }
+
+        backupsByNode.forEach(SimulatedNode::replaceDisk);
+        backupsByNode.keySet().forEach(SimulatedNode::start);
+        runForMillis(5000);
+
+        assertThat(listProblems()).isEmpty();
     }
 
     @Test
