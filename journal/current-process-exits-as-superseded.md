@@ -17,6 +17,9 @@ merged. So a process now takes another for its predecessor if its first table pu
 the same bytes at the same time in a second run, in which the table is prompt and a successor really started 1 s after it. There, both
 may have acknowledged entries, so it must recover again, which is what the exit and restart do.
 
+**Rejected on paper: a generation that is stored on disk.** It would separate those runs only on a current disk, not on an old or empty one. Two copies of one disk
+would also derive the same next generation, and the fence admits both processes of an equal generation. That needs further machinery, to save one automatic restart.
+
 **Test.** `ProcessFenceTest`.
 
 **Cost.** Nothing.

@@ -29,6 +29,9 @@ passed that check beside the current group, because the site had logged no event
 
 **Fix.** `node remove` raises the site's start count, which the other sites hold. Every disk from before a removal then fails the check, and the second group fills nothing.
 
+That alone turned the fault into an outage: after a few restarts the second group had the higher term, and the other sites answered it instead of the current
+leader. They now drop a removed node's heartbeats while they hear another node of its site (`RemovedNodeFilter`).
+
 **What remains, and why.** The second group still elects a leader, answers reads and accepts cancels that never take effect. In a cluster of one site it also fills. Once the current members and the other sites
 have deleted the former members from their cluster files, or are cut off from them, nobody sends them anything. They then see the same as a site that
 restarts as a whole before any node was added, which must accept cancels, and must fill if it is the only site.
@@ -38,4 +41,4 @@ the current members see the same when former ones connect, so two forgotten host
 
 **Test.** `FormerMemberScenarioTest`. Its `onlySiteFormsNoSecondGroup` is expected to fail.
 
-**Cost.** One setting per removal.
+**Cost.** One setting per removal. If a node that is being removed becomes a leader, shipping resumes up to 0.5 s later.
