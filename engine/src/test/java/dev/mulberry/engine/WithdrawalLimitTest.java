@@ -46,6 +46,21 @@ class WithdrawalLimitTest {
         assertDelayedPostIsEnded();
     }
 
+    @Test
+    void laterMassCancelsAddNoRowForATargetThatIsAlreadyWithdrawn() {
+        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 8, 0, MAX_LIVE_ROWS));
+        TestSite site = smallVenue.getSite(0);
+        smallVenue.setIsolated(2, true);
+        for (long massCancelId = MASS_CANCEL_ID; massCancelId < MASS_CANCEL_ID + 10; massCancelId++) {
+            for (int targetId = 1; targetId <= 100; targetId++) {
+                site.commit(site.commands.writeWithdrawal(
+                        TRADER, massCancelId, INSTRUMENT, targetId, /* atAllSites= */ true));
+            }
+        }
+
+        assertThat(site.refusals).isEmpty();
+    }
+
     private void assertDelayedPostIsEnded() {
         a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
         a.commit(a.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, Protocol.ALL_INSTRUMENTS));

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.request;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
@@ -246,8 +248,14 @@ public final class RequestIntake {
         // Cancels of unknown targets are refused at maxLiveRows, which leaves room for withdrawals.
         boolean hasReserve = state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION;
         long maxRowCount = (hasReserve ? 2L : 1L) * state.settings().maxLiveRows();
-        boolean mayBeElsewhere =
-                atAllSites && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED);
+        // Each mass cancel names the target again until its cancel is final, which can outlast its row in the request
+        // table.
+        int pendingRow = state.pending().findFirst(request.accountId, request.targetRequestId, request.instrumentId);
+        boolean isWithdrawn =
+                hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow);
+        boolean mayBeElsewhere = atAllSites
+                && !isWithdrawn
+                && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED);
         boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
             if (hasReserve) {
