@@ -6,10 +6,10 @@ A model that wrote none of them reviewed the checkers and fault tests that chang
 
 | Was | Is | Fires on |
 |---|---|---|
-| A site could skip a close if its earlier one lasted any time longer | It must last 1 s longer, less the spread that the clocks really had | `RestrictionNumbers` without its margin, in `MissedChangeScenarioTest` |
+| A site could skip a close if its earlier one lasted any time longer | It must last 1 s longer, less the spread that the clocks really had, unless the close was given on both sides | `RestrictionNumbers` without its margin, in `MissedChangeScenarioTest` |
 | The skipped close need not have ended | The site must have its resume | `getDueNumber` without `inForce`, in `SecondChangeScenarioTest` |
 | Only an account's first disable was checked, and none at a replacement | Every close and disable, at every site | No second disable is due, in both cases of `SecondChangeScenarioTest` |
-| Another site's posting could fill if it was stamped under 1.5 s before the change. Replacements and sites with a faulty clock were exempt | Only if it is stamped under 1 s before the end of the change, which is then shorter than the 2 s that the manual requires. Nobody is exempt | An empty `extendCutoff`, in `MissedChangeScenarioTest` |
+| Another site's posting could fill if it was stamped under 1.5 s before the change. Replacements and sites with a faulty clock were exempt | True time alone, and nobody is exempt | An empty `extendCutoff`, in `MissedChangeScenarioTest` |
 | No rule for a change that runs twice | `RepeatedChangeChecker` | `disable-runs-twice.patch`; a new number for each change, in `OperatorChangeScenarioTest` |
 | An earlier copy of a mass cancel excused the fill of any target with a higher id | Only of a posting that can be held, in the simulator and the audit | `CheckersTest`, `MassCancelCheckTest` |
 | The age of an unstamped deferral could reach 800 ms before the send, and a client's age was unbounded | No copy dates from before its send, on the slowest clock since then | `CheckersTest`, both `mass-cancel-overstates` patches |

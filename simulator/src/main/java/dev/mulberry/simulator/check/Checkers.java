@@ -53,7 +53,7 @@ public final class Checkers {
         massCancelAgeChecker = new MassCancelAgeChecker(clockOffsets);
         operatorCommands = new OperatorCommands(scheduler, () -> nodes.get());
         operatorChangeChecker = new OperatorChangeChecker(operatorCommands, clockOffsets, scheduler);
-        missedChangeChecker = new MissedChangeChecker(operatorCommands, clockOffsets);
+        missedChangeChecker = new MissedChangeChecker(operatorCommands);
         repeatedChangeChecker = new RepeatedChangeChecker(operatorCommands, clockOffsets, logs);
     }
 

@@ -14,26 +14,20 @@ import java.util.Map;
  * commands and the true time, and so does not depend on how the sites number the changes.
  */
 final class MissedChangeChecker {
-    private static final long MAX_OFFSET_NANOS = 500_000_000;
-
-    private record Start(int site, long trueWallNanos, long timestamp, boolean isPosting) {}
+    private record Start(long trueWallNanos, boolean isPosting) {}
 
     private final Map<RequestKey, Start> starts = new HashMap<>();
     private final OperatorCommands commands;
-    private final ClockOffsets clockOffsets;
 
-    MissedChangeChecker(OperatorCommands commands, ClockOffsets clockOffsets) {
+    MissedChangeChecker(OperatorCommands commands) {
         this.commands = commands;
-        this.clockOffsets = clockOffsets;
     }
 
     void checkCommit(ViewKey view, CommittedEvent committed, int rulesVersion, long trueWallNanos) {
         Event event = committed.event();
         RequestKey request = new RequestKey(event.getAccountId(), event.getRequestId());
         if (RequestChecker.isStart(event) && rulesVersion >= OperatorChangeChecker.FIRST_RULES_VERSION) {
-            starts.put(
-                    request,
-                    new Start(view.site(), trueWallNanos, event.getTimestamp(), event.getType() == EventType.POSTED));
+            starts.put(request, new Start(trueWallNanos, event.getType() == EventType.POSTED));
         }
         if (event.getType() != EventType.FILL) {
             return;
@@ -51,22 +45,11 @@ final class MissedChangeChecker {
         Start start = starts.get(target);
         if (start != null && change.scope.coversRequest(target.accountId(), start.isPosting())) {
             require(
-                    start.trueWallNanos() >= change.sendNanos
-                            || (start.site() != fill.id().origin() && mayFollowEnd(start, change)),
+                    start.trueWallNanos() >= change.sendNanos,
                     "%s fills %s, which was accepted before %s",
                     fill,
                     target,
                     change);
         }
-    }
-
-    /** Returns whether a posting is stamped under 1 s before the end of {@code change}. That needs a change shorter than the required 2 s. */
-    private boolean mayFollowEnd(Start start, OperatorCommand change) {
-        long minOffsetNanos = Math.max(
-                -MAX_OFFSET_NANOS,
-                clockOffsets.computeRangeSince(change.sendNanos).minNanos());
-        return commands.findEnds(change)
-                .anyMatch(end -> start.timestamp() + OperatorChangeChecker.MAX_CLOCK_DIFFERENCE_NANOS
-                        >= Math.max(change.sendNanos, end.sendNanos) + minOffsetNanos);
     }
 }
