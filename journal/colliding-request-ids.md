@@ -47,3 +47,11 @@ A gateway first sent `RequestStarted` as soon as it lost a leader. Clients took 
 So does the request itself if a leader change or an unannounced request of the account lies between the two.
 The log is the same whichever process's copy ran, so only that tag could tell. Answering `OUTCOME_UNKNOWN` would end every request that a failover interrupts.
 A test in `ResendTest` that is expected to fail shows it.
+
+**Failed attempt: answer unknown.** The library announced every copy of a generated id, and took no report before the node's verdict on that copy. Over simulator seeds 1 to 12, which have no colliding ids,
+`OUTCOME_UNKNOWN` rose from 1,048 for 8,368 requests to 2,643 for 12,821 (one run each; the runs diverge, and their request tables are far smaller than in production).
+It did not close the case either: a new leader must start an announced duplicate, because the log does not say who sent the first copy. A sender's tag in the log and in the request table would give
+that verdict, until the id is evicted. That was not built: it needs the same wait after every failover, and a listener would still receive the other's report under its own id.
+
+**Why the venue cannot assign unique ids.** `nextRequestId` returns at once, also without a connection, and its ids read as microseconds, so there are only a few residues. A process that is cut off looks like one that has exited.
+If its residue is never assigned again, 64 runs of the command line lock the account out. If it is, two processes hold it.

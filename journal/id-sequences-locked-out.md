@@ -13,6 +13,9 @@ unused ids, and running one of those could trade twice. Two tests in `EvictedIds
 Two later ideas were rejected. Running an id that `NewRequestId` announces would trade twice if a paused node forwards the first copy after its resend has been evicted.
 Deriving `nextRequestId` from the node's clock covers neither random ids nor counters, and one node with a clock in the future would lock a restarted process out.
 
+No bounded state can be exact. With b bits per account and more than 2^b possible sets of evicted ids, two sets share one state. An id that is in only one of them must not run in that case,
+so it is refused in the other, where it is new. The history is no exact set either, because retention removes its oldest part. `OUTCOME_UNKNOWN` is the only answer that is true in both.
+
 **Test.** `EvictedIdsTest.denseSequencesDoNotLockEachOtherOut` and `sparseCountersDoNotLockEachOtherOut`.
 
 **Cost.** None. Ranges that were joined before the upgrade stay joined.

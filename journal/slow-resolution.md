@@ -21,3 +21,9 @@ A dealer's search continues only to 1 s before that time. With 20 s, the tester'
 
 A posting with a counter id, or from a clock that is over 1 s fast, stays open, with a test that is expected to fail. Nothing bounds when its first copy ran, and searching all of a dealer's fills is
 the outage above. It needs an application that sends one id to two sites, which the documents forbid.
+
+**Failed attempt.** Searching the whole history for every counter id brought that outage back: after only 2,000 fills, `resolvingARecentPostingTakesNoLongerAfterManyFills` took 347 simulated ms, against a limit of 18.
+
+**Partial fix.** A process now knows which posting ids it may have sent to two sites (`PostingSites`), and searches the whole history only for those. That covers a resend after `moveToSite`, or through a second session
+(`TargetResolverTest.aPostingThatThisProcessSentToBothSitesHasTheFillsOfBoth`). It costs a lock per posting. What stays open needs a copy from another process than the one that resolves it.
+Closing that needs an index of the history by request id, which no stored block has.

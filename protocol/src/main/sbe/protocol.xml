@@ -352,7 +352,7 @@
   <sbe:message name="RequestRejected" id="22">
     <field name="requestId" id="1" type="int64"/>
     <field name="reason" id="2" type="Reason"/>
-    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED"/>
+    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED and RATE_LIMIT"/>
     <data name="detail" id="3" type="varText"/>
   </sbe:message>
 
