@@ -35,6 +35,9 @@ final class OrderExecutor {
 
     private static final int MAX_MATCHES_PER_ATTEMPT = 3;
 
+    /** Earlier rules also release the reserve at prices that the order's protection excludes, and do so without end. */
+    private static final int PROTECTED_RELEASE_RULES_VERSION = 5;
+
     /** What an attempt leaves to do. */
     private enum Outcome {
         FILLED,
@@ -66,6 +69,9 @@ final class OrderExecutor {
 
     /** Whether price protection kept the last match from local quota. Valid during one attempt, so not part of the state. */
     private boolean awaitsBetterPrice;
+
+    /** The worst rank at which the last match was allowed to fill. Valid during one attempt too. */
+    private long maxRank;
 
     OrderExecutor(
             ShardState state,
@@ -227,20 +233,29 @@ final class OrderExecutor {
         }
         for (int count = 0; count < MAX_MATCHES_PER_ATTEMPT; count++) {
             long shortfallBefore = order.getRemaining() - sumTradable(order, order.getLimitRank());
+            long remainingBefore = order.getRemaining();
             MatchResult result = matchShares(order, isProtected);
             if (order.getRemaining() == 0 || result != MatchResult.COMPLETE) {
                 return result;
             }
+            boolean isRestricted =
+                    awaitsBetterPrice && state.controls().getRulesVersion() >= PROTECTED_RELEASE_RULES_VERSION;
+            long releaseRank = isRestricted ? maxRank : order.getLimitRank();
+            long tradableBefore = sumTradable(order, releaseRank);
             if (requester.planRequest(order, 0, Discount.NONE, /* awaitsBetterPrice= */ false)) {
                 mover.moveBestQuota(
                         order.getBook(),
-                        order.getLimitRank(),
+                        releaseRank,
                         order.getRemaining(),
                         state.getLocalSite(),
                         order.getRemaining(),
                         search);
             }
-            if (order.getRemaining() - sumTradable(order, order.getLimitRank()) == shortfallBefore) {
+            long tradable = sumTradable(order, releaseRank);
+            boolean isUnchanged = isRestricted
+                    ? order.getRemaining() == remainingBefore && tradable == tradableBefore
+                    : order.getRemaining() - tradable == shortfallBefore;
+            if (isUnchanged) {
                 return result;
             }
         }
@@ -253,8 +268,7 @@ final class OrderExecutor {
         if (search.needsLongSearch()) {
             return MatchResult.SUSPENDED;
         }
-        long maxRank =
-                reference == NO_ROW ? order.getLimitRank() : order.computeProtectedRank(postings.getRank(reference));
+        maxRank = reference == NO_ROW ? order.getLimitRank() : order.computeProtectedRank(postings.getRank(reference));
         // A partial fill could leave the order below the reference posting's minimum.
         boolean allOrNone = reference != NO_ROW && postings.getMinQuantity(reference) > 0;
         MatchResult result =
