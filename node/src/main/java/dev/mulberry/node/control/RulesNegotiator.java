@@ -45,6 +45,7 @@ public final class RulesNegotiator implements PeriodicService {
     private final LoopContext loop;
     private final ControlLoop control;
     private final FileSystem fileSystem;
+    private final Set<Integer> answeredNodeIds = new HashSet<>();
 
     private volatile boolean bootstrapUndecided;
     private long nextSurveyNanos;
@@ -138,8 +139,17 @@ public final class RulesNegotiator implements PeriodicService {
                         && refusal.getReason() == Reason.UNKNOWN_COMMAND);
     }
 
+    /** A node on an empty or old disk may not know the version yet, but a majority of a group's size includes one that does. */
     private void recordAnswer(int nodeId, @Nullable Throwable failure) {
-        if (hasAnswered(failure) && NodeId.getSite(nodeId) != node.getSite()) {
+        int site = NodeId.getSite(nodeId);
+        if (!hasAnswered(failure) || site == node.getSite()) {
+            return;
+        }
+        answeredNodeIds.add(nodeId);
+        long answerCount = answeredNodeIds.stream()
+                .filter(id -> NodeId.getSite(id) == site)
+                .count();
+        if (answerCount > node.getTopology().getReplicaCount() / 2) {
             node.markRulesVersionReported();
         }
     }

@@ -122,7 +122,7 @@ public final class NodeContext {
         return rulesVersionReported || siteRulesVersion == EntryWriter.MAX_RULES_VERSION;
     }
 
-    /** Records that a node of another site has stated its rules version, or is of a release that cannot. */
+    /** Records that another site has stated its rules version, or is of a release that cannot. */
     public void markRulesVersionReported() {
         rulesVersionReported = true;
     }

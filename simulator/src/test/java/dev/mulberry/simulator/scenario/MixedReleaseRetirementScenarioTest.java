@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ControlLoop;
@@ -21,6 +22,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,33 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
         runCommand("b", "site.retire", "a");
         runForMillis(2000);
         assertThat(runCommand("b", "status")).doesNotContain("retirement.");
+    }
+
+    /** A node on an empty disk reports the oldest version until its peers have answered it. */
+    @Test
+    void replacementDoesNotImportUnderTheRulesVersionOfOneEmptyNode() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        destroySite("c");
+        retireSiteCWithoutConsent("a");
+        runForMillis(2000);
+        Fault lostAnswers = dropMessages(Links.around("a3 c1 c2 c3")
+                .and(message -> message.bytes()
+                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
+                        .contains("rules.")));
+        restartOnDisk(getNode("a3"), new MemoryFileSystem());
+        runForMillis(3000);
+
+        runCommand("a", "site.join", "c");
+        simulation.startReplacement("c");
+        runForMillis(6000);
+        long importedIndex = getEngine("c").getLastIndex(0);
+        lostAnswers.heal();
+        runForMillis(4000);
+        simulation.declareSiteReplaced("c");
+
+        assertThat(importedIndex).isZero();
+        assertThat(getEngine("c").getRulesVersion()).isEqualTo(EntryWriter.MAX_RULES_VERSION);
     }
 
     /** Site c sells 940 of a posting that a forwarded amend raises from 90 to 1,000, and no survivor learns of that. */
