@@ -1,6 +1,10 @@
 package dev.mulberry.storage.history;
 
+import dev.mulberry.storage.FileSystem;
+import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,14 @@ record ArchivedSegment(String fileName, Segment segment, long lastIndex) {
         }
         long lastIndex = matcher.group(4) == null ? Long.MAX_VALUE : HexFormat.fromHexDigitsToLong(matcher.group(4));
         return new ArchivedSegment(fileName, Segment.parseBaseName(matcher), lastIndex);
+    }
+
+    /** Lists the directory anew, because the operator removes and restores the archive's files. */
+    static List<ArchivedSegment> listSegments(FileSystem fileSystem, String directory) throws IOException {
+        return fileSystem.listFiles(directory).stream()
+                .map(ArchivedSegment::parseFileName)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     boolean mayContain(long index) {

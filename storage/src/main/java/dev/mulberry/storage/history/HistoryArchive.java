@@ -1,7 +1,6 @@
 package dev.mulberry.storage.history;
 
 import dev.mulberry.storage.BackgroundExecutor;
-import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
 import dev.mulberry.storage.StorageFile;
@@ -11,7 +10,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class HistoryArchive {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryArchive.class);
 
-    /** Limits the search among archived files whose names lack the last index. Each of 48 nodes may contribute a copy. */
-    private static final int MAX_OVERLAPPING_SEGMENT_COUNT = 48;
-
     private final FileSystem fileSystem;
     private final BackgroundExecutor executor;
     private final Set<String> movingLogNames = new HashSet<>();
@@ -42,9 +37,6 @@ public final class HistoryArchive {
     private final Map<String, String> moveFailuresByLogName = new TreeMap<>();
     private final AtomicLong progressCount = new AtomicLong();
     private int pendingReadCount;
-
-    /** Only tasks use it. */
-    private final Set<String> unreadablePaths = new HashSet<>();
 
     public HistoryArchive(FileSystem fileSystem, BackgroundExecutor executor) {
         this.fileSystem = fileSystem;
@@ -83,15 +75,20 @@ public final class HistoryArchive {
         });
     }
 
-    /** Advances {@code page} through part of an expired segment, or marks it expired if none has its next event. */
-    void fillPage(String logName, BlockScanner scanner, HistoryPage page, Runnable callback) {
+    ArchiveReader createReader(String logName, EventPacker packer) {
+        return new ArchiveReader(
+                fileSystem,
+                List.of(formatArchiveDirectory(logName), SegmentDirectory.formatExpiredDirectory(logName)),
+                packer,
+                progressCount::incrementAndGet);
+    }
+
+    /** Runs {@code read}, which uses an {@link ArchiveReader}, as a task. */
+    void submitRead(Runnable read, Runnable callback) {
         pendingReadCount++;
         executor.execute(
                 () -> {
-                    if (!scanDirectory(SegmentDirectory.formatExpiredDirectory(logName), scanner, page)
-                            && !scanDirectory(formatArchiveDirectory(logName), scanner, page)) {
-                        page.setStatus(HistoryPage.Status.EXPIRED);
-                    }
+                    read.run();
                     progressCount.incrementAndGet();
                 },
                 () -> {
@@ -104,7 +101,7 @@ public final class HistoryArchive {
     private Optional<String> tryMoveFiles(String logName) {
         String expiredDirectory = SegmentDirectory.formatExpiredDirectory(logName);
         try {
-            for (ArchivedSegment segment : listSegments(expiredDirectory)) {
+            for (ArchivedSegment segment : ArchivedSegment.listSegments(fileSystem, expiredDirectory)) {
                 archiveFile(
                         expiredDirectory + "/" + segment.fileName(),
                         formatArchiveDirectory(logName) + "/" + segment.fileName());
@@ -145,54 +142,6 @@ public final class HistoryArchive {
     private byte[] readFile(String path) throws IOException {
         try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
             return file.readExactly(0, Math.toIntExact(file.getSizeBytes()));
-        }
-    }
-
-    /** Returns whether a segment in {@code directory} has advanced {@code page}. Those of two replicas may overlap. */
-    private boolean scanDirectory(String directory, BlockScanner scanner, HistoryPage page) {
-        long fromIndex = page.getNextIndex();
-        for (ArchivedSegment segment : listCandidates(directory, fromIndex)) {
-            String path = directory + "/" + segment.fileName();
-            try (BlockCursor cursor = new BlockCursor(fileSystem.open(path, OpenMode.READ), segment.segment())) {
-                scanner.scanBlocks(cursor, segment.lastIndex(), page);
-            } catch (CorruptDataException e) {
-                // The file has ended or is damaged. Another one may hold the event.
-                if (e.getCause() instanceof IOException readError) {
-                    warnUnreadable(path, readError);
-                }
-            } catch (IOException e) {
-                warnUnreadable(path, e);
-            }
-            if (page.getNextIndex() > fromIndex) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private List<ArchivedSegment> listCandidates(String directory, long index) {
-        try {
-            return listSegments(directory).reversed().stream()
-                    .filter(segment -> segment.mayContain(index))
-                    .limit(MAX_OVERLAPPING_SEGMENT_COUNT)
-                    .toList();
-        } catch (IOException | UncheckedIOException e) {
-            warnUnreadable(directory, e);
-            return List.of();
-        }
-    }
-
-    /** Lists the directory anew, because the operator removes and restores the archive's files. */
-    private List<ArchivedSegment> listSegments(String directory) throws IOException {
-        return fileSystem.listFiles(directory).stream()
-                .map(ArchivedSegment::parseFileName)
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    private void warnUnreadable(String path, Exception error) {
-        if (unreadablePaths.add(path)) {
-            LOGGER.warn("cannot read {}, so its events count as missing: {}", path, error.toString());
         }
     }
 

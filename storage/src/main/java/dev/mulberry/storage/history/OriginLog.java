@@ -28,7 +28,7 @@ public final class OriginLog {
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
     private final HistoryArchive archive;
-    private final BlockScanner archiveScanner;
+    private final ArchiveReader archiveReader;
     private final Runnable damageListener;
 
     /** The gaps of {@link #storedLog} as they will be once the submitted tasks have run. */
@@ -61,7 +61,7 @@ public final class OriginLog {
         this.settings = settings;
         this.damageListener = damageListener;
         this.archive = archive;
-        archiveScanner = new BlockScanner(settings.packer());
+        archiveReader = archive.createReader(storedLog.getName(), settings.packer());
         gaps.addAll(storedLog.getGaps());
         isStartUnknown = !storedLog.isStartRecorded() && gaps.containsIndex(1);
         startPosition = storedLog.getStartPosition();
@@ -174,7 +174,8 @@ public final class OriginLog {
     /** Reads one page of events that retention has moved to the archive, as far as their files are still there. */
     public void readArchived(HistoryQuery query, Consumer<HistoryPage> callback) {
         HistoryPage page = new HistoryPage(query);
-        archive.fillPage(storedLog.getName(), archiveScanner, page, () -> callback.accept(page));
+        IndexAndHash start = startPosition;
+        archive.submitRead(() -> archiveReader.fillPage(page, start), () -> callback.accept(page));
     }
 
     /** Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here. */
@@ -227,6 +228,8 @@ public final class OriginLog {
      * gap or after the last event. Nothing repairs the archive, so the caller {@linkplain #verifyThrough verifies} the events first.
      */
     public void skipTo(IndexAndHash position) {
+        archiveReader.addVerifiedPosition(new IndexAndHash(lastIndex, runningHash));
+        getGaps().forEach(gap -> archiveReader.addVerifiedPosition(gap.previous()));
         if (position.index() > lastIndex) {
             sealBlock();
             resetTail(position);

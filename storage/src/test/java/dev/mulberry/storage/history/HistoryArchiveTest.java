@@ -10,7 +10,6 @@ import dev.mulberry.storage.history.HistoryFixture.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,9 +55,12 @@ class HistoryArchiveTest {
         Files.delete(link);
         run = new HistoryFixture(new LocalFileSystem(directory), EVENT_COUNT);
         run.history.resumeArchiving();
+        run.executor.runPendingTasks();
 
-        assertThat(readArchivedEvents()).isEqualTo(EVENTS.subList(0, 900));
         assertThat(directory.resolve("history/0-0/expired")).isEmptyDirectory();
+        assertThat(HistoryFixture.restartAfter(new LocalFileSystem(directory), 900)
+                        .readArchivedEvents())
+                .isEqualTo(EVENTS.subList(0, 900));
     }
 
     @Test
@@ -71,9 +73,12 @@ class HistoryArchiveTest {
 
         run = new HistoryFixture(new LocalFileSystem(directory), 0);
         run.history.resumeArchiving();
+        run.executor.runPendingTasks();
 
-        assertThat(readArchivedEvents()).isEqualTo(EVENTS.subList(0, expiredCount));
         assertThat(directory.resolve("history/0-0/expired")).isEmptyDirectory();
+        assertThat(HistoryFixture.restartAfter(new LocalFileSystem(directory), expiredCount)
+                        .readArchivedEvents())
+                .isEqualTo(EVENTS.subList(0, expiredCount));
     }
 
     @Test
@@ -82,7 +87,7 @@ class HistoryArchiveTest {
         Files.move(directory.resolve("archive"), directory.resolve("backup"));
         breakArchive();
 
-        assertThat(readArchivedPage(1).getStatus()).isEqualTo(HistoryPage.Status.EXPIRED);
+        assertThat(run.readArchivedPage(1).getStatus()).isEqualTo(HistoryPage.Status.EXPIRED);
     }
 
     @Test
@@ -106,25 +111,8 @@ class HistoryArchiveTest {
     }
 
     private List<Event> readWholeLog() {
-        List<Event> events = readArchivedEvents();
+        List<Event> events = run.readArchivedEvents();
         events.addAll(run.readAllEvents());
         return events;
-    }
-
-    private List<Event> readArchivedEvents() {
-        List<Event> events = new ArrayList<>();
-        for (HistoryPage page = readArchivedPage(1);
-                page.getEventCount() > 0;
-                page = readArchivedPage(page.getNextIndex())) {
-            for (int row = 0; row < page.getEventCount(); row++) {
-                events.add(Event.copyOf(page.getEvent(row)));
-            }
-        }
-        return events;
-    }
-
-    private HistoryPage readArchivedPage(long fromIndex) {
-        return run.awaitResult(
-                callback -> run.log.readArchived(HistoryQuery.ofRange(fromIndex, EVENT_COUNT, 1 << 20), callback));
     }
 }

@@ -58,6 +58,15 @@ final class HistoryFixture {
         log = history.getLog(0);
     }
 
+    /** Replaces the history on {@code disk} by one that starts after {@code index}, and so can verify an archive that ends there. */
+    static HistoryFixture restartAfter(FileSystem disk, long index) throws IOException {
+        ShardHistory.delete(disk, 0, 1);
+        HistoryFixture run = new HistoryFixture(disk, 0);
+        run.log.skipTo(getPosition(index));
+        run.executor.runPendingTasks();
+        return run;
+    }
+
     static IndexAndHash getPosition(long index) {
         return index == 0 ? IndexAndHash.START : EVENTS.get((int) index - 1).position();
     }
@@ -126,6 +135,23 @@ final class HistoryFixture {
 
     List<Event> readAllEvents() {
         return readEvents(HistoryQuery.ofRange(log.getStartPosition().index() + 1, Long.MAX_VALUE, 1 << 20));
+    }
+
+    List<Event> readArchivedEvents() {
+        List<Event> events = new ArrayList<>();
+        for (HistoryPage page = readArchivedPage(1);
+                page.getEventCount() > 0;
+                page = readArchivedPage(page.getNextIndex())) {
+            for (int row = 0; row < page.getEventCount(); row++) {
+                events.add(Event.copyOf(page.getEvent(row)));
+            }
+        }
+        return events;
+    }
+
+    HistoryPage readArchivedPage(long fromIndex) {
+        return awaitResult(
+                callback -> log.readArchived(HistoryQuery.ofRange(fromIndex, EVENT_COUNT, 1 << 20), callback));
     }
 
     private static List<Event> generateEvents() {

@@ -114,8 +114,10 @@ class OriginLogTest {
 
         run.appendThrough(20);
         run.log.skipTo(getPosition(1000));
+        run.executor.runPendingTasks();
 
-        assertThat(readArchivedPage(21).getEventCount()).isEqualTo(30);
+        assertThat(HistoryFixture.restartAfter(disk, 50).readArchivedPage(21).getEventCount())
+                .isEqualTo(30);
     }
 
     @ParameterizedTest
@@ -129,7 +131,7 @@ class OriginLogTest {
         disk.setContents(path.replaceFirst(nameRegex, replacement), disk.getContents(path));
         disk.flipBit(path, 0);
 
-        assertThat(readArchivedPage(1).getEventCount()).isEqualTo(50);
+        assertThat(run.readArchivedPage(1).getEventCount()).isEqualTo(50);
     }
 
     @Test
@@ -182,11 +184,6 @@ class OriginLogTest {
                 .count();
 
         assertThat(matchCount).isBetween(1400L, 1900L);
-    }
-
-    private HistoryPage readArchivedPage(long fromIndex) {
-        return run.awaitResult(
-                callback -> run.log.readArchived(HistoryQuery.ofRange(fromIndex, EVENT_COUNT, 1 << 20), callback));
     }
 
     private OptionalLong readRunningHash(long index) {
