@@ -15,7 +15,4 @@ final class AccountUsage {
     long inputRowCount;
 
     long inputPollNumber;
-
-    /** The connections whose input waits; see {@link SessionInput}. */
-    int waitingInputCount;
 }

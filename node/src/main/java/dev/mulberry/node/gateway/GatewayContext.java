@@ -22,7 +22,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
-    /** The least that one poll may spend on waiting input and book updates: about half a millisecond. */
+    /** What one poll spends on waiting input and book updates: about half a millisecond. */
     static final int ROWS_PER_POLL = 4096;
 
     private final WriteScheduler writeScheduler;
@@ -45,7 +45,6 @@ final class GatewayContext {
     private final LeaderRouter router;
     private final FillTimer fillTimer;
     private long pollNumber;
-    private int waitingAccountCount;
     private long channelsToPoll;
 
     GatewayContext(NodeContext node, LoopContext loop) {
@@ -86,19 +85,10 @@ final class GatewayContext {
         return pollNumber;
     }
 
-    /** Adds {@code delta} to the connections of {@code account} whose input waits. */
-    void addWaitingInputs(AccountUsage account, int delta) {
-        waitingAccountCount -= Integer.signum(account.waitingInputCount);
-        account.waitingInputCount += delta;
-        waitingAccountCount += Integer.signum(account.waitingInputCount);
-    }
-
-    /** Starts a poll with a new budget, in which an account whose input waits gets as many rows as one whose input is read at once. */
+    /** Starts a poll with a new budget. */
     void runWaitingJobs() {
         pollNumber++;
-        scheduler
-                .getBudget()
-                .reset(Math.max(ROWS_PER_POLL, (long) waitingAccountCount * SessionInput.ROWS_PER_ACCOUNT));
+        scheduler.getBudget().reset(ROWS_PER_POLL);
         scheduler.runJobs();
     }
 

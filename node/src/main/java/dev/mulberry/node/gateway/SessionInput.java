@@ -130,7 +130,6 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
     private void deferInput(DirectBuffer input) {
         if (waitingInput == null) {
             waitingInput = new ArrayDeque<>();
-            context.addWaitingInputs(session.getUsage(), 1);
             connection.setInputPaused(true);
             addJob();
         }
@@ -159,7 +158,6 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
             return;
         }
         waitingInput = null;
-        context.addWaitingInputs(session.getUsage(), -1);
         connection.setInputPaused(false);
         if (connectionClosed) {
             session.close();

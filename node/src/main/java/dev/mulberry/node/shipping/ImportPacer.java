@@ -12,12 +12,6 @@ final class ImportPacer {
     /** Longer gaps between events count as this one, so that a sparse log is not imported needlessly slowly. */
     static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** The same limit for a dense log. A saturated loop logs many events with one time, and then none for up to this long. */
-    private static final long MAX_ENTRY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    /** A backlog counts as dense while more of its events than this wait to be applied, in front of local requests. */
-    private static final int MAX_SPARSE_UNAPPLIED_EVENTS = 512;
-
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** The wait once the credit is spent, so that a command carries more than a few events. */
@@ -26,10 +20,6 @@ final class ImportPacer {
     private long spentUntilNanos;
     private long resumeNanos;
     private long lastTimestamp;
-
-    /** What recent events have left of {@link #MAX_GAP_NANOS} each. The gap after an entry belongs to all of its events. */
-    private long unusedGapNanos;
-
     private float speed = CatchUpController.MAX_SPEED;
     private long limitIndex = Long.MAX_VALUE;
     private long limitTimestamp;
@@ -61,7 +51,7 @@ final class ImportPacer {
     }
 
     /** Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. A log that is not catching up keeps the full speed, because confirmations wait for it. */
-    boolean tryAcquire(long timestamp, boolean isCatchingUp, long unappliedEventCount, long nowNanos) {
+    boolean tryAcquire(long timestamp, boolean isCatchingUp, long nowNanos) {
         if (nowNanos < resumeNanos) {
             return false;
         }
@@ -70,12 +60,8 @@ final class ImportPacer {
             return false;
         }
         float currentSpeed = isCatchingUp ? speed : Math.max(speed, CatchUpController.MAX_SPEED);
-        boolean isDenseBacklog = isCatchingUp && unappliedEventCount > MAX_SPARSE_UNAPPLIED_EVENTS;
-        long maxGapNanos =
-                isDenseBacklog ? Math.min(MAX_GAP_NANOS + unusedGapNanos, MAX_ENTRY_GAP_NANOS) : MAX_GAP_NANOS;
-        long gapNanos = Math.clamp(timestamp - lastTimestamp, 0, maxGapNanos);
-        unusedGapNanos = maxGapNanos - gapNanos;
-        spentUntilNanos += (long) ((double) gapNanos / currentSpeed);
+        long costNanos = (long) ((double) Math.clamp(timestamp - lastTimestamp, 0, MAX_GAP_NANOS) / currentSpeed);
+        spentUntilNanos += costNanos;
         lastTimestamp = timestamp;
         return true;
     }

@@ -198,8 +198,7 @@ final class OriginImporter {
             return true;
         }
         return !(isBacklog && pacer.isBeyondLimit(index, timestamp))
-                && pacer.tryAcquire(
-                        timestamp, isCatchingUp, index - shard.getEngine().getLastIndex(origin), nowNanos);
+                && pacer.tryAcquire(timestamp, isCatchingUp, nowNanos);
     }
 
     private boolean isDelayedRetireVote(ReceivedBatch batch) {
