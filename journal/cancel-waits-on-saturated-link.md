@@ -25,3 +25,6 @@ that link and was 187,000 events behind after 12 s. It now also moves when the t
 It now sends a burst over a link of limited bandwidth, and allows the cancel 3 s instead of 5.
 
 **Cost.** One more open connection for each pair of shard loops of different sites. A lost batch beyond the bound is repaired one round trip later. The protocol is unchanged.
+
+**Open.** With prompt heartbeats, `status` shows the lag of a saturated link but no longer names it as a problem. Reporting the age of the oldest
+unacknowledged batch as the round trip raised no warning in a test, for a reason that was not traced. `SaturatedLinkTest.statusNamesASaturatedLink` is expected to fail.

@@ -9,6 +9,7 @@ import dev.mulberry.node.runtime.Address;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a fills orders faster than a link of 1 Mbit/s can carry their events. No link has been cut. */
 class SaturatedLinkTest {
@@ -33,6 +34,16 @@ class SaturatedLinkTest {
         sites.cancelOffer(A, offerId);
 
         assertThat(sites.waitUntil(() -> !sites.isFillable(B, offerId))).isLessThan(200);
+    }
+
+    @Test
+    @ExpectedToFail("the warning depends on the round trip of heartbeats, which overtake the queued events")
+    void statusNamesASaturatedLink() {
+        limitLinksToB();
+
+        runLoad(6_000);
+
+        assertThat(sites.getShard(A).statusTable.listProblems()).isNotEmpty();
     }
 
     @Test
