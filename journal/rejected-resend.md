@@ -77,11 +77,15 @@ into unknown outcomes. So does an instrument that does not exist.
 
 `NONE` missed a first copy whose event had yet to reach the gateway, and the library still trusted an old answer for other refusals for load.
 
-Each feed batch now names the last request batch that the leader has received. A gateway holds a refusal that would say `NONE` until a later batch is named, and checks the id again.
-One round trip serves all sessions of the shard, and passes through no query queue. After 1 s the answer is `UNKNOWN`. `RATE_LIMIT` gets the same check, and a leader's own `OVERLOADED` follows its events anyway.
+Each feed batch now names the last request batch that the leader has received. A gateway holds a `RATE_LIMIT` refusal that would say `NONE` until a later batch is named, and checks the id again.
+One round trip serves all sessions of the shard, and passes through no query queue. After 1 s the client is left to ask. A leader's own `OVERLOADED` follows its events anyway.
 An id that `NewRequestId` announced is not held. The library's exception is gone.
 
-**Test.** `OverloadRefusalTest.noIdIsCalledNewWhileTheEventOfItsFirstCopyIsDelayed` and `ResendTest.aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed`.
+**Failed attempt.** The gateway first held its `OVERLOADED` refusals too. With 4,000 sessions, counter ids and 180,000 requests/s on three shared CPUs, 526,000 requests ended as unknown,
+against 42,000 before and 36,000 after this was undone (one run each). Without the limit of 1 s, and with four times the room, it was 496,000.
+So a gateway's `OVERLOADED` can still miss a first copy whose event is on its way. A test in `OverloadRefusalTest` that is expected to fail shows it.
+
+**Test.** `OverloadRefusalTest.noRateLimitedIdIsCalledNewWhileTheEventOfItsFirstCopyIsDelayed` and `ResendTest.aResendThatIsRefusedForLoadIsUnknownWhileTheReportOfItsFirstCopyIsDelayed`.
 
 **Cost.** Such a refusal of an application's own id takes a round trip inside the site, and each feed batch has 8 more bytes. When the library itself refuses one for `maxPendingRequests`, it asks the shard,
 so the third fix's unknown outcomes can return there.

@@ -120,6 +120,10 @@ final class ShardChannel {
                 || !session.getStream(shardId).hasHighestRequestId
                 || session.getLastReceiveNanos() - lastReceiveNanos > MAX_FEED_AGE_NANOS) {
             context.rejectRequest(session, requestId, rejection, EarlierCopy.UNKNOWN);
+        } else if (rejection.getReason() == Reason.OVERLOADED) {
+            // Holding these turns many refusals of a saturated gateway into unknown outcomes.
+            context.rejectRequest(
+                    session, requestId, rejection, session.getStream(shardId).checkEarlierCopy(requestId));
         } else if (session.getStream(shardId).checkEarlierCopy(requestId) == EarlierCopy.NONE) {
             heldRefusals.addRefusal(
                     session, requestId, rejection, sentSequence + 1, context.getNowNanos() + MAX_FEED_AGE_NANOS);
