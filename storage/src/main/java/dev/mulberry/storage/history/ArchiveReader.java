@@ -41,9 +41,6 @@ final class ArchiveReader {
     /** Positions that are known to be in this log. Each read checks its file against them, because the operator replaces files. */
     private final Set<IndexAndHash> verifiedPositions = ConcurrentHashMap.newKeySet();
 
-    /** The files whose positions {@link #verifyFilesAfter} has added, so that it need not read them again. */
-    private final Set<SegmentFile> linkedFiles = new HashSet<>();
-
     private final Set<String> reportedPaths = new HashSet<>();
 
     ArchiveReader(FileSystem fileSystem, List<String> directories, EventPacker packer, Runnable progressListener) {
@@ -101,15 +98,17 @@ final class ArchiveReader {
         return false;
     }
 
-    /** Follows the chain of {@code files}, which are newest first, from {@code startIndex} back to {@code minIndex}. */
+    /** Follows the chain of {@code files}, which are newest first, from the nearest verified position back to {@code minIndex}. */
     private void verifyFilesAfter(long minIndex, List<SegmentFile> files, long startIndex) {
-        long reachedIndex = startIndex;
+        long reachedIndex = verifiedPositions.stream()
+                .mapToLong(IndexAndHash::index)
+                .filter(index -> index >= minIndex)
+                .min()
+                .orElse(startIndex);
         for (SegmentFile file : files) {
             if (reachedIndex >= minIndex
                     && file.name().mayContain(reachedIndex)
-                    && (linkedFiles.contains(file)
-                            || verifyFile(file, readEndPosition(file, startIndex), files, startIndex))) {
-                linkedFiles.add(file);
+                    && verifyFile(file, readEndPosition(file, startIndex), files, startIndex)) {
                 reachedIndex = file.getPrevious().index();
             }
         }
