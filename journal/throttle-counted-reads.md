@@ -9,6 +9,7 @@
 | 910,350 on c74184a | A node with an empty disk was copying 88,000 events, at one page of 17 per 8 ms |
 | 930,114 on fce791d | A site had imported 91,000 of 101,000 events, and was still importing |
 | 930,365 on fce791d | A replacement had imported one shard, and 1.1 MB of the other |
+| 3,001,354 on b8148f0 | A subscriber had read 143,000 events of an 82 s run, steadily, at about 15 per page |
 
 **Cause.** In the first, the transfer throttle allows one read per 8 ms, and the simulator's reads are 128 times smaller than a real node's.
 The other two probably meet the scaled-down shipping windows in the same way; that is not confirmed.
