@@ -405,7 +405,7 @@ final class CommandQueue {
             acknowledgeCancel(command, command.cancelTargetId);
         }
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
-        if (massCancel != null && --massCancel.remainingShardCount == 0) {
+        if (massCancel != null && --massCancel.remainingShardCount == 0 && !massCancel.refused) {
             answerMassCancel(command.getSession(), command.requestId, massCancel);
         }
         pool.releaseCommand(command);

@@ -9,7 +9,10 @@ import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentQueryEncoder;
+import dev.mulberry.protocol.MassCancelAcceptedDecoder;
+import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -107,6 +110,42 @@ class MemoryLimitTest {
                 .containsExactly(
                         "the account is at its limit of " + limit + " unanswered requests on this gateway loop");
         assertThat(neighbour.reasons).isEmpty();
+    }
+
+    @Test
+    void massCancelIsNotAcceptedIfItsWithdrawalMetTheLimit() {
+        long limit = ClientResource.COMMANDS.getAccountLimit(settings);
+        long massCancelId = limit + 10;
+        FakeClient trader = venue.connect("a1", "trader-1");
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        trader.sendTogether(() -> LongStream.range(0, limit).forEach(index -> trader.cancel(2 + index, 0, 1)));
+        sendWithdrawal(trader, massCancelId);
+        venue.runMillis(100);
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
+        venue.runMillis(1000);
+
+        sendMassCancel(trader, massCancelId);
+
+        assertThat(trader.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
+        assertThat(trader.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
+
+        sendWithdrawal(trader, massCancelId);
+        sendMassCancel(trader, massCancelId);
+
+        assertThat(trader.getTemplateIds()).containsOnlyOnce(MassCancelAcceptedDecoder.TEMPLATE_ID);
+    }
+
+    private static void sendWithdrawal(FakeClient client, long massCancelId) {
+        client.sendMessage(
+                new WithdrawRequestEncoder(),
+                request -> request.massCancelId(massCancelId).instrumentId(0).targetRequestId(massCancelId - 1));
+    }
+
+    private void sendMassCancel(FakeClient client, long massCancelId) {
+        client.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(massCancelId).instrumentId(0).ageMillis(0));
+        venue.runMillis(500);
     }
 
     private List<FakeClient> logOn(String account, int connectionCount) {
