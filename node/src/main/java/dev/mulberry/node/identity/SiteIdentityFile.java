@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FormatHeader;
+import dev.mulberry.storage.Quarantine;
 import dev.mulberry.storage.history.ShardHistory;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import dev.mulberry.storage.wal.WriteAheadLog;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** The record of a data directory's {@link SiteIdentity}. It is written before any other data. Every method blocks. */
 public final class SiteIdentityFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityFile.class);
-    private static final String QUARANTINE_DIRECTORY = "quarantine/unidentified/";
+    private static final String QUARANTINE_DIRECTORY = "unidentified/";
     private static final String PATH = "site-identity";
 
     /** Tells a directory that has lost {@link #PATH} from one of release 0.1.0, which never had it. */
@@ -57,7 +58,7 @@ public final class SiteIdentityFile {
                 return identity;
             } catch (CorruptDataException error) {
                 LOGGER.warn(
-                        "{} is damaged, so the node moves its data to {} and is rebuilt from its peers: {}",
+                        "{} is damaged, so the node moves its data to quarantine/{} and is rebuilt from its peers: {}",
                         PATH,
                         QUARANTINE_DIRECTORY,
                         error.getMessage());
@@ -80,7 +81,7 @@ public final class SiteIdentityFile {
             }
         }
         for (String path : paths) {
-            fileSystem.move(path, QUARANTINE_DIRECTORY + path);
+            Quarantine.moveFile(fileSystem, path, QUARANTINE_DIRECTORY + path);
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 public final class DirectoryAccess {
     /** Each may be a link to another volume, or have been created by a command that another user ran. */
     private static final List<String> WRITTEN_NAMES =
-            List.of("lock", "wal", "snapshots", "history", "archive", "quarantine");
+            List.of("lock", "wal", "snapshots", "history", "archive", "quarantine", "quarantine-local");
 
     private DirectoryAccess() {}
 
