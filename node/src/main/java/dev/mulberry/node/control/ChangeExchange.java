@@ -85,6 +85,7 @@ final class ChangeExchange {
     private long leaderExpiryNanos;
     private long nextHeadFetchNanos;
     private int headFetchCount;
+    private long maxFetchedStartCount;
     private boolean synchronizedWithSite;
     private boolean upgradeRequired;
 
@@ -142,6 +143,16 @@ final class ChangeExchange {
     /** Returns how many retire and join orders {@code site} held in the part of its log that this leader has imported, or -1. */
     int getSiteTransitionCount(int site) {
         return sources.get(site).reachedSiteTransitionCount;
+    }
+
+    /** Returns the highest start count of this site in the changes that this node has fetched from other sites, or 0. */
+    long getMaxFetchedStartCount() {
+        return maxFetchedStartCount;
+    }
+
+    /** Returns whether this leader has read the log of {@code site} up to a head that was announced since this node started. */
+    boolean hasReachedHeadOf(int site) {
+        return getSiteTransitionCount(site) >= 0;
     }
 
     /** Returns whether a second site, if there is one, holds this site's whole log. */
@@ -306,7 +317,11 @@ final class ChangeExchange {
 
     /** Returns whether later changes may follow. A start of this site is skipped: if the log lacks it, that is the evidence of a rollback. */
     private boolean importChange(Change change) {
-        return StartCounts.isStartOf(change, state.getOwnInstallationId()) || group.proposeChange(change);
+        if (!StartCounts.isStartOf(change, state.getOwnInstallationId())) {
+            return group.proposeChange(change);
+        }
+        maxFetchedStartCount = Math.max(maxFetchedStartCount, StartCounts.getCount(change));
+        return true;
     }
 
     long poll(long nowNanos) {

@@ -36,7 +36,7 @@ final class SiteStartRecorder implements PeriodicService {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Stands for the answer of a site whose release lacks the command. */
+    /** Stands for the answer of a site whose release lacks the command. Its count is read from its log instead. */
     private static final long UNSUPPORTED = -1;
 
     private record Route(int site, int firstHopSite) {}
@@ -104,7 +104,8 @@ final class SiteStartRecorder implements PeriodicService {
         String key = StartCounts.getKey(state.getOwnInstallationId());
         long localCount = StartCounts.getCount(state.getData(), key);
         List<Integer> otherSites = listOtherInstalledSites();
-        if (otherSites.stream().anyMatch(site -> attempt.countsBySite.getOrDefault(site, 0L) > localCount)) {
+        if (exchange.getMaxFetchedStartCount() > localCount
+                || otherSites.stream().anyMatch(site -> attempt.countsBySite.getOrDefault(site, 0L) > localCount)) {
             if (node.getSiteStartState() != SiteStartState.ROLLED_BACK) {
                 // The commit proves that no later leader of this site has raised the count.
                 commitEdit(attempt, _ -> {}, () -> node.advanceSiteStartState(SiteStartState.ROLLED_BACK));
@@ -124,9 +125,12 @@ final class SiteStartRecorder implements PeriodicService {
         }
     }
 
-    private static boolean isAwaited(Attempt attempt, int site, long localCount) {
+    private boolean isAwaited(Attempt attempt, int site, long localCount) {
         Long count = attempt.countsBySite.get(site);
-        return count == null || (attempt.isCountRaised && count != UNSUPPORTED && count < localCount);
+        return count == null
+                || (count == UNSUPPORTED
+                        ? !exchange.hasReachedHeadOf(site)
+                        : attempt.isCountRaised && count < localCount);
     }
 
     /** Leaves out a retired site, and a new site or replacement that has never run. */

@@ -21,6 +21,13 @@ final class StartCounts {
         return Long.parseLong(data.getSettings().getOrDefault(key, "0"));
     }
 
+    /** Requires {@link #isStartOf}. */
+    static long getCount(Change start) {
+        PutSettingDecoder setting = start.getMessage().decode(new PutSettingDecoder());
+        setting.skipKey();
+        return Long.parseLong(setting.value());
+    }
+
     static boolean isStartOf(Change change, long installationId) {
         ControlMessage message = change.getMessage();
         return message.getTemplateId() == PutSettingDecoder.TEMPLATE_ID

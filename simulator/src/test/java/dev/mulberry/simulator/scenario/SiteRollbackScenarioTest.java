@@ -12,12 +12,14 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,6 +215,45 @@ class SiteRollbackScenarioTest extends Scenario {
         assertThat(runCommand("c", "status").contains("Restore the current disks"))
                 .isEqualTo(!isRelayCutOff);
         restartSiteC(currentDisks);
+    }
+
+    @Test
+    void backupFromBeforeTheLastStartFillsNothingAlthoughNoOtherSiteReportsStartCounts() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(2000);
+        dropMessages(message -> {
+            renameStartCountCommand(message);
+            return false;
+        });
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        cyclePower("c");
+        simulation.awaitReadiness();
+        runForMillis(500);
+        SimulatedClient trader = connectTrader("c");
+        Fault cut = dropMessages(Links.around("c"));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+
+        restartSiteC(backups);
+        Fault changeLoss = dropMessages(Links.oneWay("a b", "c").and(Scenario::isChangeBatch));
+        cut.heal();
+        runForMillis(3000);
+        changeLoss.heal();
+
+        assertSiteCIsRolledBack();
+        restartSiteC(currentDisks);
+        simulation.awaitReadiness();
+    }
+
+    /** Makes the recipient answer with {@code UNKNOWN_COMMAND}, as release 0.5.0 does. */
+    private static void renameStartCountCommand(Message message) {
+        UnsafeBuffer bytes = new UnsafeBuffer(message.bytes());
+        int offset = bytes.getStringWithoutLengthAscii(0, bytes.capacity()).indexOf("rollback.start_count");
+        if (offset >= 0) {
+            bytes.putByte(offset, (byte) '_');
+        }
     }
 
     private void assertSiteCIsRolledBack() {
