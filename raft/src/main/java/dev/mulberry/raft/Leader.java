@@ -157,7 +157,10 @@ final class Leader implements Role {
 
     boolean transferLeadership(int targetId) {
         FollowerProgress target = findFollower(targetId);
-        return target != null && !target.isDegraded() && startTransfer(target);
+        return target != null
+                && !target.isDegraded()
+                && target.getDiskSpace() == DiskSpace.SUFFICIENT
+                && startTransfer(target);
     }
 
     private boolean startTransfer(FollowerProgress target) {
@@ -292,10 +295,16 @@ final class Leader implements Role {
     }
 
     private long pollTransfer() {
-        if (transfer == null && (state.preferNotToLead || state.degraded) && state.nowNanos >= earliestHandoverNanos) {
-            handOverToAnyFollower(/* includesDegraded= */ false);
-            if (state.preferNotToLead) {
-                handOverToAnyFollower(/* includesDegraded= */ true);
+        if (transfer == null && (state.avoidsLeading() || state.degraded) && state.nowNanos >= earliestHandoverNanos) {
+            handOverToAnyFollower(/* includesDegraded= */ false, DiskSpace.SUFFICIENT);
+            if (state.avoidsLeading()) {
+                handOverToAnyFollower(/* includesDegraded= */ true, DiskSpace.SUFFICIENT);
+            }
+            if (state.preferNotToLead
+                    && (state.diskSpace != DiskSpace.SUFFICIENT || needsFollowerWithAtMost(DiskSpace.LOW))) {
+                // The group is short of disk space under this leader too.
+                handOverToAnyFollower(/* includesDegraded= */ true, DiskSpace.LOW);
+                handOverToAnyFollower(/* includesDegraded= */ true, DiskSpace.CRITICAL);
             }
         }
         if (transfer == null) {
@@ -312,10 +321,11 @@ final class Leader implements Role {
     }
 
     /** Starts at a random follower, which spreads the groups of one node over the others. */
-    private void handOverToAnyFollower(boolean includesDegraded) {
+    private void handOverToAnyFollower(boolean includesDegraded, DiskSpace minDiskSpace) {
         for (int index = 0; index < followers.length && transfer == null; index++) {
             FollowerProgress follower = followers[Math.floorMod(state.fence.getNonce() + index, followers.length)];
-            if (includesDegraded || !follower.isDegraded()) {
+            if ((includesDegraded || !follower.isDegraded())
+                    && follower.getDiskSpace().compareTo(minDiskSpace) <= 0) {
                 startTransfer(follower);
             }
         }

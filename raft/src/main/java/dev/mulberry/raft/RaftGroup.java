@@ -151,6 +151,10 @@ public final class RaftGroup {
         state.degraded = degraded;
     }
 
+    /**
+     * Sets this replica's disk space. If that is short, it avoids leading too, except that it accepts a handover from a leader that
+     * {@linkplain #setPreferNotToLead prefers not to lead} and is short itself, or needs a follower that is.
+     */
     public void setDiskSpace(DiskSpace diskSpace) {
         state.diskSpace = diskSpace;
     }

@@ -128,4 +128,8 @@ final class ReplicaState {
         }
         log.discardThrough(Math.min(index, persistent.getDurableIndex()));
     }
+
+    boolean avoidsLeading() {
+        return preferNotToLead || diskSpace != DiskSpace.SUFFICIENT;
+    }
 }

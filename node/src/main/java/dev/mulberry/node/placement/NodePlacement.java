@@ -24,13 +24,16 @@ public record NodePlacement(
                 .allMatch(group -> !site.isMoving(group)
                         && (!group.members().isMember(nodeId)
                                 || group.upToDateNodeIds().contains(nodeId)));
+        long replicaCount = site.groups().stream()
+                .filter(group -> group.members().isMember(nodeId))
+                .count();
+        // A full disk may be freed only later in a rolling restart, so only a new node awaits the moves that it blocks.
+        SiteView recoveredSite = site.withRecoveredNodes(other -> other.diskNearlyFull() && replicaCount > 0);
         return new NodePlacement(
                 node.state(),
                 node.liveness() == NodeView.Liveness.RUNNING,
                 node.servingClients(),
-                site.groups().stream()
-                        .filter(group -> group.members().isMember(nodeId))
-                        .count(),
+                replicaCount,
                 site.groups().stream()
                         .filter(group -> group.leaderId() == nodeId)
                         .count(),
@@ -39,7 +42,7 @@ public record NodePlacement(
                 node.acceptsWork()
                         && site.leaderlessGroupCount() == 0
                         && groupsSettled
-                        && ReplicaPlanner.planSteps(site.withRecoveredNodes()).isEmpty()
+                        && ReplicaPlanner.planSteps(recoveredSite).isEmpty()
                         && PlacementService.planSteps(site).isEmpty());
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
  * One node's answer to a survey.
  *
  * @param healthy whether its clock and its disk space allow it to lead
+ * @param diskNearlyFull whether it has disk space for cancels only
  * @param missingSiteLinks whether it may only follow, because it lacks a link to another site
  * @param servingClients false once a drain has moved its clients to other nodes
  * @param catchingUp whether it is importing another site's backlog
@@ -18,6 +19,7 @@ import java.util.List;
  */
 record NodeReport(
         boolean healthy,
+        boolean diskNearlyFull,
         boolean missingSiteLinks,
         boolean servingClients,
         boolean catchingUp,
@@ -50,6 +52,7 @@ record NodeReport(
             NodeContext node, boolean servingClients, boolean saturated, List<ReplicaStatus> statuses, long nowNanos) {
         return new NodeReport(
                 node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
+                node.isDiskNearlyFull(),
                 node.isMissingSiteLinks(),
                 servingClients,
                 node.isCatchingUp(nowNanos),

@@ -14,6 +14,7 @@ record NodeView(
         boolean stableAsFollower,
         boolean servingClients,
         boolean certificateExpired,
+        boolean diskNearlyFull,
         int shardLoopCount) {
     /** How long a node has not answered. */
     enum Liveness {

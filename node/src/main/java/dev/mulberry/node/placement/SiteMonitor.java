@@ -81,11 +81,20 @@ final class SiteMonitor {
                     healthyNanos >= STABLE_NANOS,
                     report.servingClients(),
                     report.certificateExpired(),
+                    report.diskNearlyFull(),
                     report.shardLoopCount());
         }
         Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
         return new NodeView(
-                nodeId, state, silentNanos >= LOST_NANOS ? Liveness.LOST : liveness, false, false, false, false, 1);
+                nodeId,
+                state,
+                silentNanos >= LOST_NANOS ? Liveness.LOST : liveness,
+                false,
+                false,
+                false,
+                false,
+                false,
+                1);
     }
 
     private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {

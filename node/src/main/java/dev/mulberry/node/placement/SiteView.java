@@ -3,6 +3,7 @@ package dev.mulberry.node.placement;
 import dev.mulberry.node.placement.NodeView.Liveness;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * The result of one survey of a site.
@@ -23,7 +24,8 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
         return nodes.stream()
                 .filter(node -> node.nodeId() == nodeId)
                 .findFirst()
-                .orElseGet(() -> new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, 1));
+                .orElseGet(() ->
+                        new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1));
     }
 
     /** Returns whether one of the group's replicas is being replaced or added. */
@@ -36,10 +38,10 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
         return group.members().voters().size() < replicaCount;
     }
 
-    /** Returns the site as it will be once each node that is not down has caught up and takes work. */
-    SiteView withRecoveredNodes() {
+    /** Returns the site as it will be once each node that is neither down nor {@code excluded} has caught up and takes work. */
+    SiteView withRecoveredNodes(Predicate<NodeView> excluded) {
         List<NodeView> recoveredNodes = nodes.stream()
-                .map(node -> node.isDown()
+                .map(node -> node.isDown() || excluded.test(node)
                         ? node
                         : new NodeView(
                                 node.nodeId(),
@@ -49,6 +51,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                                 true,
                                 node.servingClients(),
                                 node.certificateExpired(),
+                                false,
                                 node.shardLoopCount()))
                 .toList();
         List<GroupView> recoveredGroups = groups.stream()

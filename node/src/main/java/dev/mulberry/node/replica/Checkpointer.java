@@ -1,11 +1,15 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.wal.WalAppender;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,28 +24,33 @@ import org.jspecify.annotations.Nullable;
 final class Checkpointer {
     private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long ARCHIVING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** A round of checkpoints is spread over this fraction of the log. */
     private static final int ROUND_DIVISOR = 4;
 
     /** A checkpoint whose records, which end at {@code endPosition}, are not yet durable. */
     private record PendingCheckpoint(long endPosition, Runnable saveSnapshot) {}
 
+    private final NodeContext node;
     private final WriteAheadLog log;
     private final WalAppender appender;
     private final List<Replica> replicas;
     private final long spacingBytes;
     private final SequencedSet<Replica> requested = new LinkedHashSet<>();
+    private final Map<Replica, Long> nextArchivingNanosByReplica = new HashMap<>();
     private @Nullable PendingCheckpoint pending;
     private @Nullable Replica selected;
     private @Nullable Replica running;
     private long nextStartNanos;
     private long nextStartPosition;
 
-    Checkpointer(WriteAheadLog log, WalAppender appender, List<Replica> replicas, long logBytes) {
+    Checkpointer(WriteAheadLog log, WalAppender appender, List<Replica> replicas, NodeContext node) {
+        this.node = node;
         this.log = log;
         this.appender = appender;
         this.replicas = replicas;
-        this.spacingBytes = logBytes / ROUND_DIVISOR / Topology.MAX_SHARD_COUNT;
+        this.spacingBytes = node.getSettings().logBytes() / ROUND_DIVISOR / Topology.MAX_SHARD_COUNT;
     }
 
     /** Schedules a checkpoint that a peer waits for, ahead of those that are merely due. */
@@ -58,6 +67,7 @@ final class Checkpointer {
         if (selected != null && !selected.isApplyingInBackground()) {
             running = selected;
             selected = null;
+            nextArchivingNanosByReplica.put(running, nowNanos + ARCHIVING_INTERVAL_NANOS);
             pending = startCheckpoint(running);
             // The checkpoint's own records do not count, or a long unapplied suffix would be rewritten without pause.
             nextStartPosition = pending.endPosition() + spacingBytes;
@@ -80,7 +90,22 @@ final class Checkpointer {
         return replicas.stream()
                 .filter(this::isCheckpointDue)
                 .max(Comparator.comparingInt(replica -> log.getPinnedSegmentCount(replica.getGroup())))
+                .or(() -> findReplicaToArchive(nowNanos))
                 .orElse(null);
+    }
+
+    /** Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due. */
+    private Optional<Replica> findReplicaToArchive(long nowNanos) {
+        if (!node.isDiskNearlyFull() || node.getSettings().historyRetention().isZero()) {
+            return Optional.empty();
+        }
+        return replicas.stream()
+                .filter(replica -> nowNanos >= getNextArchivingNanos(replica) && replica.canArchiveHistory())
+                .min(Comparator.comparingLong(this::getNextArchivingNanos));
+    }
+
+    private long getNextArchivingNanos(Replica replica) {
+        return nextArchivingNanosByReplica.getOrDefault(replica, Long.MIN_VALUE);
     }
 
     /** A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read it. */

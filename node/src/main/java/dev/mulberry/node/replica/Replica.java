@@ -163,6 +163,14 @@ public final class Replica implements ApplyScheduler.Backlog {
         return snapshotFile.isUnreadable();
     }
 
+    boolean canArchiveHistory() {
+        return group != Topology.CONTROL_GROUP
+                && raftGroup.isMember()
+                && raftGroup.isRecovered()
+                && history.isComplete()
+                && !hasUnreadableSnapshot();
+    }
+
     boolean isFetchingSnapshot() {
         return transfers.isFetchingSnapshot();
     }

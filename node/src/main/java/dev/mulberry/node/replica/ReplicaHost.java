@@ -134,8 +134,7 @@ public final class ReplicaHost implements Loop {
     void attachLog(WriteAheadLog log) {
         historyExecutor.finishReplay();
         appender = log.createAppender(loop::wake);
-        checkpointer =
-                new Checkpointer(log, appender, replicas, node.getSettings().logBytes());
+        checkpointer = new Checkpointer(log, appender, replicas, node);
     }
 
     /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
@@ -243,7 +242,9 @@ public final class ReplicaHost implements Loop {
         boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
         storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
         memoryBudget.limitRetainedEntries();
-        boolean nodeHealthy = logProgresses && node.isHealthy();
+        // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
+        boolean nodeHealthy =
+                logProgresses && !node.isWarmingUp() && node.getClockGuard().mayStamp();
         drainedReplicaCount =
                 node.isDraining() ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK) : 0;
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;

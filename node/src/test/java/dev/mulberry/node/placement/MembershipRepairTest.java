@@ -29,6 +29,17 @@ class MembershipRepairTest {
     }
 
     @Test
+    void onlyANewNodeAwaitsMovesThatAFullDiskBlocks() {
+        ModelSite site = new ModelSite(3, 3);
+        site.setNodeCount(4);
+        site.fullDiskNodeIds.add(2);
+
+        site.runForSeconds(200);
+
+        assertThat(site.getPlacements()).extracting(NodePlacement::settled).containsExactly(true, false, true, false);
+    }
+
+    @Test
     void addedNodeIsNotSettledWhileARestartedNodeDelaysItsShare() {
         ModelSite site = new ModelSite(3, 3);
         site.setNodeCount(4);

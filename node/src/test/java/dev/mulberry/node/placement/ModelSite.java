@@ -42,6 +42,7 @@ final class ModelSite {
     final List<Group> groups;
     final List<Group> duplicateGroups = new ArrayList<>();
     final Set<Integer> stoppedNodeIds = new HashSet<>();
+    final Set<Integer> fullDiskNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
     final Set<Integer> expiredCertificateNodeIds = new HashSet<>();
     final SiteMonitor monitor = new SiteMonitor(0);
@@ -105,7 +106,8 @@ final class ModelSite {
             reports.put(
                     nodeId,
                     new NodeReport(
-                            true,
+                            !fullDiskNodeIds.contains(nodeId),
+                            fullDiskNodeIds.contains(nodeId),
                             false,
                             true,
                             false,
