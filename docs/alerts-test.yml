@@ -64,3 +64,35 @@ tests:
       - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="MulberryHeapNearlyFull", severity="critical", site="c"}', value: 1}]
+  # The disks of two of a shard's three replicas hang.
+  - interval: 10s
+    input_series:
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c1", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c2", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c3", group="0"}', values: 1x20}
+      - {series: 'mulberry_storage_fault{site="c", instance="c1", kind="disk_stalled"}', values: 1x20}
+      - {series: 'mulberry_storage_fault{site="c", instance="c2", kind="disk_stalled"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryDisksStalled", severity="critical", site="c"}', value: 1}]
+  # One disk hangs.
+  - interval: 10s
+    input_series:
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c1", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c2", group="0"}', values: 1x20}
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c3", group="0"}', values: 1x20}
+      - {series: 'mulberry_storage_fault{site="c", instance="c1", kind="disk_stalled"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryStorageFault", severity="warning", site="c"}', value: 1}]
+  # Its certificates have expired.
+  - interval: 10s
+    input_series:
+      - {series: 'mulberry_certificate_expiry_timestamp_seconds{site="c", instance="c1"}', values: 60x20}
+      - {series: 'mulberry_certificate_expiry_timestamp_seconds{site="c", instance="c2"}', values: 60x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberryCertificateExpiryImminent", severity="critical", site="c"}', value: 1}]

@@ -30,8 +30,26 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} nodes of site {{ $labels.site }} have disk space for cancels only."
+      # Such a group keeps its leader, but commits nothing.
+      - alert: MulberryDisksStalled
+        expr: >-
+          count by (site) (
+            2 * count by (site, group) (mulberry_replica_caught_up and on (instance) mulberry_storage_fault{kind="disk_stalled"} == 1)
+            >= count by (site, group) (mulberry_replica_caught_up))
+          unless on (site) ALERTS{alertname="MulberryShardWithoutLeader", alertstate="firing"}
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups of site {{ $labels.site }} lack a majority of working disks. Run mulberry status."
+      - alert: MulberryCertificateExpiryImminent
+        expr: >-
+          count by (site) (mulberry_certificate_expiry_timestamp_seconds - time() < 86400)
+          unless on (site) ALERTS{alertname="MulberryShardWithoutLeader", alertstate="firing"}
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificates of {{ $value }} nodes of site {{ $labels.site }} have expired, or will within a day. Run mulberry init."
       - alert: MulberryStorageFault
-        expr: mulberry_storage_fault == 1
+        expr: mulberry_storage_fault == 1 unless on (site) ALERTS{alertname="MulberryDisksStalled", alertstate="firing"}
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -117,7 +135,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at its connection limit. Run mulberry doctor there."
       - alert: MulberryCertificateExpiring
-        expr: mulberry_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        expr: 86400 <= mulberry_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 60 days. Run mulberry init."
