@@ -95,7 +95,7 @@ public final class HistoryAudit {
         if (orderKey.compareTo(Objects.requireNonNullElse(lastOrderKeys.put(shard, orderKey), "")) < 0) {
             addViolation(row.formatMessage("event " + eventId.group() + " is out of history order"));
         }
-        postings.checkEvent(row, site);
+        postings.checkEvent(row, new ConcurrentCloses.Position(shard, site, index));
     }
 
     private void addViolation(String violation) {

@@ -1,5 +1,6 @@
 package dev.mulberry.cli.export;
 
+import dev.mulberry.cli.export.ConcurrentCloses.Position;
 import dev.mulberry.engine.settings.EngineSettings;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -26,12 +27,18 @@ final class PostingAudit {
     }
 
     private static final class Posting {
+        final Position posted;
         long postedQuantity;
         long filledQuantity;
         long inDoubtQuantity;
+
+        Posting(Position posted) {
+            this.posted = posted;
+        }
     }
 
     private final Map<PostingKey, Posting> openPostings = new HashMap<>();
+    private final ConcurrentCloses concurrentCloses = new ConcurrentCloses();
     private final Consumer<String> violations;
     private long postingCount;
     private long fillCount;
@@ -46,9 +53,9 @@ final class PostingAudit {
                 Locale.ROOT, "%,d postings and %,d fills of %,d units", postingCount, fillCount, filledQuantity);
     }
 
-    void checkEvent(ExportRow row, String originSite) {
+    void checkEvent(ExportRow row, Position event) {
         switch (row.getText("type")) {
-            case "POSTED" -> openPosting(row, PostingKey.of(row, "account_id", "request_id", originSite));
+            case "POSTED" -> openPosting(row, event);
             case "FILL" -> {
                 long quantity = getQuantity(row);
                 fillCount++;
@@ -61,21 +68,33 @@ final class PostingAudit {
                         row, "account_id", "target_request_id", posting -> posting.postedQuantity = getQuantity(row));
             case "IN_DOUBT" ->
                 recordDoubt(row, PostingKey.of(row, "account_id", "request_id", row.getText("posting_site")));
-            case "POSTING_CLOSED" -> closePostings(row, "request_id");
+            case "POSTING_CLOSED" -> closePostings(row, "request_id", event);
             case "CANCELLED" -> {
                 if (row.getText("reason").equals("NONE")) {
-                    closePostings(row, "target_request_id");
+                    closePostings(row, "target_request_id", event);
+                }
+                if (row.getText("posting_site").isEmpty()) {
+                    concurrentCloses.removeTombstone(row, event);
                 }
             }
+            case "CANCEL_PENDING" -> {
+                if (row.getText("posting_site").isEmpty()) {
+                    concurrentCloses.addTombstone(row, event);
+                }
+            }
+            case "TOMBSTONE_REMOVED" -> concurrentCloses.removeTombstone(row, event);
+            case "IMPORTED" ->
+                SITES.forEach(site -> concurrentCloses.recordImport(event, site, row.getNumber("index_" + site)));
             default -> {
                 // No other event changes what is posted or filled.
             }
         }
     }
 
-    private void openPosting(ExportRow row, PostingKey key) {
+    private void openPosting(ExportRow row, Position event) {
+        PostingKey key = PostingKey.of(row, "account_id", "request_id", event.site());
         postingCount++;
-        Posting posting = new Posting();
+        Posting posting = new Posting(event);
         posting.postedQuantity = getQuantity(row);
         long shareSum = SITES.stream()
                 .mapToLong(site -> row.getNumber("quantity_" + site))
@@ -117,15 +136,21 @@ final class PostingAudit {
     }
 
     /** A cancel that overtook its target names no site, and closes the posting of that id from any site. */
-    private void closePostings(ExportRow row, String requestColumn) {
+    private void closePostings(ExportRow row, String requestColumn, Position event) {
         String namedSite = row.getText("posting_site");
-        List<Posting> closed = (namedSite.isEmpty() ? SITES : List.of(namedSite))
-                .stream()
-                        .map(site -> openPostings.remove(PostingKey.of(row, "account_id", requestColumn, site)))
-                        .filter(Objects::nonNull)
-                        .toList();
+        List<String> postingSites = namedSite.isEmpty() ? SITES : List.of(namedSite);
+        List<Posting> closed = postingSites.stream()
+                .map(site -> openPostings.remove(PostingKey.of(row, "account_id", requestColumn, site)))
+                .filter(Objects::nonNull)
+                .toList();
         long expectedTotal =
                 closed.stream().mapToLong(posting -> posting.filledQuantity).sum();
+        if (namedSite.isEmpty()) {
+            expectedTotal += concurrentCloses.sumConcurrentlyClosedFills(row, requestColumn, event);
+        }
+        closed.forEach(posting ->
+                concurrentCloses.addClosedPosting(row, requestColumn, posting.posted, posting.filledQuantity));
+        concurrentCloses.recordClose(row, requestColumn, event, postingSites);
         long reportedTotal = row.getNumber("filled_quantity");
         if (!closed.isEmpty() && reportedTotal != expectedTotal) {
             violations.accept(row.formatMessage(PostingKey.of(row, "account_id", requestColumn, namedSite)

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -84,6 +86,21 @@ class HistoryAuditTest {
     void findsAWrongFinalTotal() throws Exception {
         addCancel(35);
         assertOnlyViolation(exportAll(), "its fills sum to 65");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 75, 0", "false, 65, 1", "false, 10, 1", "true, 65, 0", "true, 75, 1"})
+    void tombstoneTotalIncludesAClosedPostingUntilItsSiteImportsTheClose(
+            boolean isCloseImported, long reportedTotal, long expectedViolationCount) throws Exception {
+        addEvent(2, "POSTED", "'request_id':1,'quantity':10,'quantity_a':0,'quantity_b':0,'quantity_c':10");
+        addEvent(2, "FILL", "'posting_account_id':1,'posting_request_id':1,'posting_site':2,'quantity':10");
+        addEvent(1, "CANCEL_PENDING", "'request_id':2,'target_request_id':1,'posting_site':3");
+        String cancelFields = "'request_id':2,'target_request_id':1,'reason':'NONE',";
+        addEvent(2, "CANCELLED", cancelFields + "'posting_site':2,'filled_quantity':10");
+        addEvent(1, "IMPORTED", "'index_a':2,'index_b':0,'index_c':" + (lastIndexes[2] - (isCloseImported ? 0 : 1)));
+        addEvent(1, "CANCELLED", cancelFields + "'posting_site':3,'filled_quantity':" + reportedTotal);
+
+        assertThat(auditFiles(exportAll()).getViolationCount()).isEqualTo(expectedViolationCount);
     }
 
     @Test
