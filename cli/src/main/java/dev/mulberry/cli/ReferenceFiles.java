@@ -137,6 +137,8 @@ final class ReferenceFiles {
     }
 
     private static AccountDefinition parseAccount(CsvRow row) {
+        // A row with another separator is one value without a role. The error for its name would quote the secret.
+        var _ = row.getRequiredText(ROLE);
         String name = Account.requireValidName(row.getRequiredText(ACCOUNT));
         String secret = row.hasValue(SECRET) ? Secrets.requireValidSecret(row.getText(SECRET)) : "";
         return new AccountDefinition(

@@ -92,12 +92,13 @@ public final class CsvFile {
             }
             return true;
         });
-        return checkRowsAboveHeader(file, header, hasLowerCaseKeys.get(), handler);
+        return checkRowsAboveHeader(file, header, hasLowerCaseKeys.get(), requiredColumns.size(), handler);
     }
 
     /** Sorting can move the header down, but leaves no empty row between it and the data above it. Returns a note for each skipped row. */
     private static List<String> checkRowsAboveHeader(
-            Path file, Header header, boolean hasLowerCaseKeys, Consumer<CsvRow> handler) throws IOException {
+            Path file, Header header, boolean hasLowerCaseKeys, int requiredColumnCount, Consumer<CsvRow> handler)
+            throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
             List<CsvRecord> records = reader.stream()
                     .takeWhile(record -> record.getStartingLineNumber() < header.lineNumber())
@@ -118,17 +119,21 @@ public final class CsvFile {
                                     + "; move the header to the top, or delete the row if it is a title"));
                 }
                 if (!values.isEmpty() && !values.getFirst().startsWith(SEPARATOR_HINT)) {
-                    notes.add(formatError(file, record.getStartingLineNumber(), describeSkippedRow(values, header)));
+                    notes.add(formatError(
+                            file,
+                            record.getStartingLineNumber(),
+                            describeSkippedRow(values, header, requiredColumnCount)));
                 }
             }
             return notes;
         }
     }
 
-    /** A row of several values is not quoted, because one of them may be a secret. */
-    private static String describeSkippedRow(List<String> values, Header header) {
+    /** Quotes only a single value that could be a complete data row. Any other row may hold a secret. */
+    private static String describeSkippedRow(List<String> values, Header header, int requiredColumnCount) {
+        String singleValueText = requiredColumnCount == 1 ? "'" + values.getFirst() + "'" : "a row of one value";
         return "skipped "
-                + (values.size() == 1 ? "'" + values.getFirst() + "'" : "a row of " + values.size() + " values")
+                + (values.size() == 1 ? singleValueText : "a row of " + values.size() + " values")
                 + " as a title, because it is above the header in line " + header.lineNumber();
     }
 

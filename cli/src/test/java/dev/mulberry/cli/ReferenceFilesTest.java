@@ -1,0 +1,21 @@
+package dev.mulberry.cli;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReferenceFilesTest {
+    @Test
+    void errorForARowWithAnotherSeparatorOmitsItsSecret(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("accounts.csv"), "account,role,secret\na-2;trader;password1\n");
+
+        assertThatThrownBy(() -> ReferenceFiles.readAccounts(file, List.of(), _ -> {}))
+                .hasMessageContainingAll("line 2", "role")
+                .hasMessageNotContaining("password1");
+    }
+}

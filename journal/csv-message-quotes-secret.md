@@ -1,0 +1,11 @@
+# A message about an accounts file quoted a secret
+
+**Found by.** An independent tester (a model). `accounts load` printed "skipped 'a-2;trader;SECRET' as a title".
+
+**Cause.** A row with another separator than the header's is one value, and single values were quoted. Below the header, the error for an invalid account name quoted it too.
+
+**Fix.** A skipped value is quoted only in a file that needs one column. An account row is checked for its role before its name.
+
+**Tests.** `SkippedRowNoteTest`, `ReferenceFilesTest`.
+
+**Cost.** The note for the title of an accounts file gives only its line.
