@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.PostingState;
+import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,9 @@ class MassCancelBurstTest extends ThreeSiteFixture {
 
     private record Posting(long timestamp, Set<Long> appliedMassCancelIds) {}
 
+    private record Copy(int site, long massCancelId) {}
+
+    private final Set<Copy> unloggedCopies = new HashSet<>();
     private final List<Event> massCancels = new ArrayList<>();
     private final Map<Long, Posting> postingsById = new HashMap<>();
     private long lastRequestId;
@@ -129,14 +134,25 @@ class MassCancelBurstTest extends ThreeSiteFixture {
         for (Event event : massCancels.subList(Math.max(0, massCancels.size() - copyCount), massCancels.size())) {
             site.commit(site.commands.writeEarlyMassCancel(new PendingMassCancel(
                     DEALER, event.getRequestId(), ALL_INSTRUMENTS, event.getTimestamp(), followsTombstone)));
+            if (!isApplied(site, event.getRequestId())) {
+                unloggedCopies.add(new Copy(site.site, event.getRequestId()));
+            }
         }
     }
 
     private void postOffer(TestSite site) {
         site.offer(++lastRequestId, 90);
+        if (site.refusals.remove(Reason.NOT_CAUGHT_UP)) {
+            long timestamp = site.engine.getLastTimestamp(site.site);
+            assertThat(massCancels)
+                    .as("mass cancels that justify the refusal at site %d", site.site)
+                    .anyMatch(event -> timestamp <= event.getTimestamp() + MAX_LEAD_NANOS
+                            && unloggedCopies.contains(new Copy(site.site, event.getRequestId())));
+            return;
+        }
         Set<Long> appliedIds = massCancels.stream()
                 .map(Event::getRequestId)
-                .filter(id -> isApplied(site, id))
+                .filter(id -> isApplied(site, id) || unloggedCopies.contains(new Copy(site.site, id)))
                 .collect(Collectors.toSet());
         postingsById.put(
                 lastRequestId,

@@ -52,7 +52,7 @@ final class UnloggedMassCancels {
     void setMassCancel(int scope, long requestId, long limit) {
         table.set(scope, idColumn, requestId);
         table.set(scope, limitColumn, Math.max(limit, getLimit(scope)));
-        table.set(scope, closureCountColumn, countClosures());
+        table.set(scope, closureCountColumn, membership.countClosures());
     }
 
     void raiseCutoff(int scope, int site, long throughTimestamp) {
@@ -70,20 +70,12 @@ final class UnloggedMassCancels {
     }
 
     boolean awaitsImport(int scope) {
-        return getRequestId(scope) != 0 && table.get(scope, closureCountColumn) == countClosures();
+        return getRequestId(scope) != 0 && table.get(scope, closureCountColumn) == membership.countClosures();
     }
 
     void clearScope(int scope) {
         for (int column = idColumn; column < idColumn + SCOPE_COLUMN_COUNT; column++) {
             table.set(scope, column, 0);
         }
-    }
-
-    private int countClosures() {
-        int closureCount = 0;
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            closureCount += membership.getIncarnation(site) + (membership.isClosed(site) ? 1 : 0);
-        }
-        return closureCount;
     }
 }

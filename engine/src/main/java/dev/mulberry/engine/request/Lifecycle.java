@@ -36,6 +36,7 @@ public final class Lifecycle {
     private final Cancels cancels;
     private final Amends amends;
     private final MassCancels massCancels;
+    private final AwaitedMassCancels awaitedMassCancels;
     private final Rules3MassCancels rules3MassCancels;
     private final VenueCloses closes;
     private final OperatorCutoffs operatorCutoffs;
@@ -69,6 +70,7 @@ public final class Lifecycle {
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
         massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels);
+        awaitedMassCancels = new AwaitedMassCancels(state, massCancels);
         closes = new VenueCloses(state, log, sweep);
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
@@ -162,11 +164,13 @@ public final class Lifecycle {
         } else if (deferredCancels.getCount() < state.settings().maxLiveRows()) {
             deferredCancels.appendEarlyMassCancel(request, acceptanceTimestamp);
         }
+        awaitedMassCancels.addMassCancel(request, acceptanceTimestamp);
     }
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
         massCancels.onImportedEvent(origin, event);
+        awaitedMassCancels.onImportedEvent(event);
         closes.onImportedEvent(origin, event);
         operatorCutoffs.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
@@ -307,6 +311,10 @@ public final class Lifecycle {
 
     MassCancels getMassCancels() {
         return massCancels;
+    }
+
+    AwaitedMassCancels getAwaitedMassCancels() {
+        return awaitedMassCancels;
     }
 
     VenueCloses getCloses() {

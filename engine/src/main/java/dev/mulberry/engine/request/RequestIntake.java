@@ -314,10 +314,25 @@ public final class RequestIntake {
         } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && !log.canAppend()) {
             lifecycle.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
+        } else if (awaitsMassCancel(templateId) && !isCancelledInAdvance(status)) {
+            refuseRequest(Reason.NOT_CAUGHT_UP);
         } else {
             recordRequest(argumentHash);
-            runRequest(templateId, status == RequestTable.Status.CANCELLED);
+            runRequest(templateId, status);
         }
+    }
+
+    private boolean awaitsMassCancel(int templateId) {
+        return (templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID)
+                && lifecycle.getAwaitedMassCancels().blocksRequest(request);
+    }
+
+    private boolean isCancelledInAdvance(RequestTable.Status status) {
+        return status == RequestTable.Status.CANCELLED
+                || lifecycle
+                        .getEarlyCancels()
+                        .containsTarget(request.accountId, request.requestId, request.instrumentId)
+                || replacements.isWithdrawn(request);
     }
 
     /** A deferred cancel was reported as accepted, so it runs even if another request has taken its id since. */
@@ -356,15 +371,11 @@ public final class RequestIntake {
         return rowCount >= state.settings().maxLiveRows() ? Reason.OVERLOADED : Reason.NONE;
     }
 
-    private void runRequest(int templateId, boolean cancelledInAdvance) {
+    private void runRequest(int templateId, RequestTable.Status status) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
             replacements.recordPriority(request);
             lifecycle.getCancels().startCancel(request);
-        } else if (cancelledInAdvance
-                || lifecycle
-                        .getEarlyCancels()
-                        .containsTarget(request.accountId, request.requestId, request.instrumentId)
-                || replacements.isWithdrawn(request)) {
+        } else if (isCancelledInAdvance(status)) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().startAmend(request);

@@ -71,6 +71,15 @@ public final class Membership {
         return Sites.contains(closedSites, site);
     }
 
+    /** Returns how many logs of any site and incarnation are closed. */
+    public int countClosures() {
+        int closureCount = 0;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            closureCount += getIncarnation(site) + (isClosed(site) ? 1 : 0);
+        }
+        return closureCount;
+    }
+
     /** Returns whether the site can log an event that this one does not have yet. */
     public boolean mayLogEvents(int site) {
         return site < siteCount && (!isClosed(site) || sites.getInt(site, JOIN_VOTERS) != Sites.EMPTY_SET);

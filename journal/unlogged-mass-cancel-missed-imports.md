@@ -1,0 +1,13 @@
+# A site filled a posting that it imported after an unlogged mass cancel
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The link from a to b healed with a backlog, and that to c stayed cut. Site b applied a mass cancel of a [without logging a copy](unlogged-mass-cancel.md).
+It then imported a covered posting from c, and filled a resting order from it.
+
+**Cause.** The cut-offs of an unlogged copy ended where each log was imported at that moment. An imported posting was checked only against logged copies.
+
+**Fix.** `AwaitedMassCancels` keeps each scope's latest unlogged copy, and applies it again to each imported posting within its limit. That ends once a site's log is closed,
+because a posting could otherwise be held for a copy that never comes.
+
+**Test.** `UnloggedMassCancelTest.importedPostingFillsOnlyIfTheMassCancelSparesIt`. **Cost.** Rules version 5, and one row per scope with such a copy.
