@@ -232,6 +232,7 @@ final class EntryProcessor {
         }
         controlCommands.apply(templateId, entry, offset);
         runDueWork();
+        listener.onControlCommandApplied();
     }
 
     /** Runs after the last of consecutive imports, so that one IMPORTED event acknowledges them all. */

@@ -30,6 +30,9 @@ public interface EngineListener {
     /** Reports the end of a post, amend, order, cancel or mass cancel command, once, whatever its outcome. */
     default void onRequestApplied() {}
 
+    /** Reports the end of a control command, such as a cancel that was sent ahead of a backlog. */
+    default void onControlCommandApplied() {}
+
     /** Reports the end of an entry with {@code inputCount} commands and imported events, whose work visited {@code rowCount} rows. */
     default void onEntryWork(int inputCount, long rowCount) {}
 

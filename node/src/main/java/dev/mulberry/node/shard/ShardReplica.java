@@ -214,6 +214,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void onControlCommandApplied() {
+        for (ShardService service : engineListeners) {
+            service.onControlCommandApplied();
+        }
+    }
+
+    @Override
     public void onEntryWork(int inputCount, long rowCount) {
         for (ShardService service : engineListeners) {
             service.onEntryWork(inputCount, rowCount);

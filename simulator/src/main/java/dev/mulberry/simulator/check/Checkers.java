@@ -158,8 +158,13 @@ public final class Checkers {
         }
 
         @Override
+        public void onControlCommandApplied() {
+            massCancelAgeChecker.checkCopySources();
+        }
+
+        @Override
         public void onEntryWork(int inputCount, long rowCount) {
-            massCancelAgeChecker.checkEntryEnd();
+            massCancelAgeChecker.checkCopySources();
             operatorChangeChecker.recordEntry(getViewKey(), shard.getEngine());
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }

@@ -48,7 +48,8 @@ final class MassCancelAgeChecker {
         copiesWithoutSource.pollLast();
     }
 
-    void checkEntryEnd() {
+    /** Runs after each entry, and after each control command, so that the next request does not account for that command's copy. */
+    void checkCopySources() {
         require(
                 copiesWithoutSource.isEmpty(),
                 "the early copy %s does not date from another site's copy",

@@ -145,7 +145,8 @@ final class OperatorChangeChecker {
                         .filter(other -> other.equals(change)
                                 || (other.scope.includesScope(change.scope)
                                         && !other.isIncludedIn(change.versionAtSend)))
-                        .anyMatch(other -> run.startNanos() >= other.sendNanos || maySkipChange(key, other, run));
+                        .anyMatch(other ->
+                                run.startNanos() >= other.sendNanos || maySkipChange(key, other, change.scope, run));
     }
 
     private boolean maySkipClose(ViewKey key, int closeCount) {
@@ -154,13 +155,13 @@ final class OperatorChangeChecker {
                 && commands.getChanges().stream()
                         .anyMatch(close -> close.scope.includesScope(Scope.CLOSE)
                                 && (close.answer == null || close.answer.closeCount() >= closeCount)
-                                && maySkipChange(key, close, run));
+                                && maySkipChange(key, close, Scope.CLOSE, run));
     }
 
     /** A site may skip a change whose end it has, if {@code earlierRun} was in force for over 1 s after it on the two sites' clocks. */
-    private boolean maySkipChange(ViewKey key, OperatorCommand change, Run earlierRun) {
+    private boolean maySkipChange(ViewKey key, OperatorCommand change, Scope scope, Run earlierRun) {
         ClockOffsets.Range offsets = clockOffsets.computeRangeSince(change.sendNanos);
-        long marginNanos = isGivenOnBothSides(key, change, earlierRun)
+        long marginNanos = isGivenOnBothSides(key, change, scope, earlierRun)
                 ? 0
                 : Math.max(0, MAX_CLOCK_DIFFERENCE_NANOS - (offsets.maxNanos() - offsets.minNanos()));
         return Math.min(earlierRun.endNanos(), scheduler.getWallNanos()) > change.sendNanos + marginNanos
@@ -168,10 +169,10 @@ final class OperatorChangeChecker {
     }
 
     /** Such a change runs once, and {@code earlierRun} is that run if it was still in force. */
-    private boolean isGivenOnBothSides(ViewKey key, OperatorCommand change, Run earlierRun) {
+    private boolean isGivenOnBothSides(ViewKey key, OperatorCommand change, Scope scope, Run earlierRun) {
         return commands.getChanges().stream()
                 .anyMatch(other -> other.site != change.site
-                        && other.scope.accountId() == change.scope.accountId()
+                        && other.scope.includesScope(scope)
                         && other.sendNanos < earlierRun.endNanos()
                         && !other.isIncludedIn(change.versionAtSend)
                         && !other.isAbsentFrom(commands.readVersion(key.site())));

@@ -158,10 +158,10 @@ class CheckersTest {
         ages.checkCommit(VIEW, commitEvent(0, createMassCancel(100)));
         ages.recordRequestEnd();
         ages.checkCommit(new TimestampChecker.ViewKey(1, 0, 0), commitEvent(1, createMassCancel(99)));
-        ages.checkEntryEnd();
+        ages.checkCopySources();
 
         ages.checkCommit(new TimestampChecker.ViewKey(2, 0, 0), commitEvent(2, createMassCancel(90)));
-        assertViolation("does not date from", ages::checkEntryEnd);
+        assertViolation("does not date from", ages::checkCopySources);
     }
 
     /** The fill fails before the checker reads an engine. */
