@@ -96,6 +96,21 @@ class AmendTest extends ThreeSiteFixture {
     }
 
     @Test
+    void reductionThatBecomesFinalAfterALaterRepriceKeepsADelayedAmendStale() {
+        offerEverywhere(a, 90);
+        venue.setIsolated(b.site, true);
+        b.amend(3, 1, PRICE + 1, UNCHANGED);
+        a.amend(2, 1, UNCHANGED, 50);
+        a.amend(1_000_000_000, 1, PRICE + 2, UNCHANGED);
+        venue.advance(3000);
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED, EventType.AMENDED);
+
+        healSite(b);
+
+        assertThat(b.findLastAnswer(3).getReason()).isEqualTo(Reason.STALE_AMEND);
+    }
+
+    @Test
     void scenario14OlderAmendFromAnotherSiteIsRejectedOnArrival() {
         offerAtHomeOnly(a, 100);
 

@@ -4,7 +4,9 @@ import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,33 @@ class HeldPostingTest extends ThreeSiteFixture {
         venue.advancePastTimeouts();
 
         assertThat(c.engine.isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT)).isFalse();
+    }
+
+    @Test
+    void continuousMassCancelsOfAnotherAccountDoNotPostponeTheDecision() {
+        int otherDealer = DEALER + 100;
+        healSite(a);
+        for (TestSite peer : List.of(b, c)) {
+            venue.setDelay(a.site, peer.site, 3000);
+            venue.setDelay(peer.site, a.site, 3000);
+        }
+        venue.advance(5000);
+        cancelAll(a, CANCEL_ID);
+        venue.advance(2000);
+        c.commit(c.commands.writePost(otherDealer, CANCEL_ID + 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 0));
+        c.commit(c.commands.writeMassCancel(otherDealer, CANCEL_ID, ALL_INSTRUMENTS));
+        c.offer(CANCEL_ID + 1, 90);
+        cancelAll(c, CANCEL_ID);
+        venue.advance(500);
+        assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(2);
+
+        for (int index = 2; index < 30; index++) {
+            c.commit(c.commands.writeMassCancel(otherDealer, CANCEL_ID + index, ALL_INSTRUMENTS));
+            c.restartFromSnapshot();
+            venue.advance(500);
+        }
+
+        assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
     }
 
     @Test

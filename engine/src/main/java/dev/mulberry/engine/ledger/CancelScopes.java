@@ -67,8 +67,11 @@ public final class CancelScopes extends RequestRows {
 
     private static final int PROVISIONAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** 1 while {@link HeldPostings} refers to the scope. */
+    /** 1 or {@link #POSTPONED} while {@link HeldPostings} refers to the scope. */
     private static final int QUEUED = LAYOUT.addLong();
+
+    /** Since the scope was queued it has had another mass cancel, whose decision comes later. */
+    private static final int POSTPONED = 2;
 
     /** The latest mass cancel that this site logged for another site, and not for a client. */
     private static final int EARLY_COPY_ID = LAYOUT.addLong();
@@ -144,6 +147,7 @@ public final class CancelScopes extends RequestRows {
         if (isRepeat || limit > unlogged.getLimit(scope)) {
             if (!isRepeat) {
                 finalizeUnloggedCutoffs(scope);
+                postponeDecision(scope);
             }
             unlogged.setMassCancel(scope, requestId, limit);
             finalLimit = minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS;
@@ -219,6 +223,7 @@ public final class CancelScopes extends RequestRows {
     public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
         long limit = computeLimit(origin, ageMillis);
         unlogged.recordApplication(scope, requestId);
+        postponeDecision(scope);
         // One with a lower limit does not cover the held postings, so their decision stays open.
         int slot = table.get(scope, FINAL_LIMIT) != 0 && limit < table.get(scope, SLOT_LIMITS) ? 1 : 0;
         if (slot == 0) {
@@ -403,6 +408,16 @@ public final class CancelScopes extends RequestRows {
 
     boolean isQueued(int scope) {
         return table.get(scope, QUEUED) != 0;
+    }
+
+    boolean isPostponed(int scope) {
+        return table.get(scope, QUEUED) == POSTPONED;
+    }
+
+    private void postponeDecision(int scope) {
+        if (isQueued(scope)) {
+            table.set(scope, QUEUED, POSTPONED);
+        }
     }
 
     void setQueued(int scope, boolean queued) {

@@ -71,6 +71,20 @@ public final class HeldPostings {
         return scopes.getAccountId(scope);
     }
 
+    /** Returns whether the first scope waits for a later mass cancel than the one that queued it. */
+    public boolean hasPostponedScope() {
+        return !undecidedScopes.isEmpty() && scopes.isPostponed(undecidedScopes.getInt(undecidedScopes.getHead(), 0));
+    }
+
+    /** Moves a postponed scope to the end of the queue, so that one account's mass cancels cannot block the other scopes. */
+    public void requeuePostponedScope() {
+        if (hasPostponedScope()) {
+            int scope = (int) undecidedScopes.removeHead();
+            scopes.setQueued(scope, true);
+            undecidedScopes.append(scope);
+        }
+    }
+
     private void awaitDecision(int scope, int posting) {
         if (coversPosting(scope, posting) && !scopes.isQueued(scope)) {
             scopes.setQueued(scope, true);

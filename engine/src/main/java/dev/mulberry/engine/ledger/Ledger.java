@@ -17,6 +17,8 @@ import dev.mulberry.protocol.RequestIdOrder;
  * events may be concurrent with the close, and then change no posting.
  */
 final class Ledger {
+    private static final int REDUCTION_ID_RULES_VERSION = 5;
+
     private final ShardState state;
     private final Postings postings;
     private final Escrow escrow;
@@ -153,7 +155,10 @@ final class Ledger {
         boolean endsReduction = frozen && event.getType() == EventType.AMENDED;
         pending.removeAnswered(
                 endsReduction ? PendingRequests.KIND_REDUCTION : PendingRequests.KIND_FORWARDED_AMEND, origin, event);
-        recordAmendId(posting, event.getRequestId());
+        // The start of a reduction has recorded its id, and a later change of the price may have replaced that.
+        if (!endsReduction || state.controls().getRulesVersion() < REDUCTION_ID_RULES_VERSION) {
+            recordAmendId(posting, event.getRequestId());
+        }
         escrow.amendPosting(posting, origin, event);
     }
 

@@ -2,6 +2,7 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.ledger.HeldPostings;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -61,7 +62,10 @@ final class WithdrawalSweep {
 
     /** Returns the shard time from which {@link #runStep} has work. */
     long getNextStepNanos() {
-        return accountQueue.isEmpty() && !rows.getHeldPostings().hasDecidableScope() ? rows.getNextTimeoutNanos() : 0;
+        HeldPostings held = rows.getHeldPostings();
+        return accountQueue.isEmpty() && !held.hasDecidableScope() && !held.hasPostponedScope()
+                ? rows.getNextTimeoutNanos()
+                : 0;
     }
 
     void runStep() {
@@ -70,6 +74,10 @@ final class WithdrawalSweep {
         }
         if (rows.getHeldPostings().hasDecidableScope()) {
             startSweep(rows.getHeldPostings().decideScope());
+            return;
+        }
+        rows.getHeldPostings().requeuePostponedScope();
+        if (accountQueue.isEmpty()) {
             return;
         }
         int accountId = (int) accountQueue.removeHead();
