@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
@@ -14,7 +15,9 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -23,6 +26,9 @@ import picocli.CommandLine.Parameters;
 
 /** A command that sends one request and prints its reports. It exits with 1 if the request is rejected or unresolved. */
 abstract class RequestCommand extends SessionCommand {
+    /** Lets the local site answer even with {@code --wait 0}. */
+    private static final int MIN_ANSWER_TIMEOUT_SECONDS = 2;
+
     @Parameters(index = "0", paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
     private String symbol = "";
 
@@ -35,7 +41,8 @@ abstract class RequestCommand extends SessionCommand {
     @Option(
             names = "--wait",
             paramLabel = "SECONDS",
-            description = "How long to wait for other sites to finalize or confirm. Default: ${DEFAULT-VALUE}.")
+            description = "How long to wait for an answer, and then for other sites to finalize or confirm."
+                    + " Default: ${DEFAULT-VALUE}.")
     private int waitSeconds = 5;
 
     abstract Request createRequest(long id, Instrument instrument);
@@ -48,10 +55,11 @@ abstract class RequestCommand extends SessionCommand {
         Instrument instrument = session.findInstrument(symbol).join();
         Request request = createRequest(requestId != null ? requestId : session.nextRequestId(), instrument);
         RequestHandle handle = session.submit(request);
-        handle.getFirstAnswer()
+        addTimeout(handle.getFirstAnswer())
                 .exceptionally(failure -> {
                     throw new IllegalStateException(
-                            failure.getMessage() + "; repeat the command at this site with --request-id "
+                            Objects.requireNonNullElse(failure.getCause(), failure)
+                                            .getMessage() + "; repeat the command at this site with --request-id "
                                     + request.requestId() + ", or cancel that id at any site",
                             failure);
                 })
@@ -64,13 +72,16 @@ abstract class RequestCommand extends SessionCommand {
         boolean isFinal =
                 session.getLogon().siteCount() == 1 || handle.getOutcome().isDone();
         if (isFinal) {
-            requireNotRejected(handle.getOutcome().join());
+            requireNotRejected(addTimeout(handle.getOutcome()).join());
         }
         List<Report> reports = handle.getReports();
         Optional<Resolution> resolution = resolveTarget(session, instrument, reports);
         printTable(tabulateReports(reports, confirmed, resolution));
         if (isFinal) {
             requireKnownTarget(handle.getOutcome().join(), resolution);
+            if (request instanceof Cancel cancel && handle.getOutcome().join().reason() != Reason.NONE) {
+                requireCancellableTarget(session, cancel);
+            }
         } else if (request.isCancel()) {
             String detail = reports.isEmpty()
                     ? handle.getFirstAnswer().join().detail()
@@ -85,6 +96,35 @@ abstract class RequestCommand extends SessionCommand {
                             + " s; repeat the command at this site with --request-id " + request.requestId());
         }
         return ExitCode.OK;
+    }
+
+    private CompletableFuture<Outcome> addTimeout(CompletableFuture<Outcome> answer) {
+        int timeoutSeconds = Math.max(waitSeconds, MIN_ANSWER_TIMEOUT_SECONDS);
+        return answer.thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), timeoutSeconds, TimeUnit.SECONDS)
+                .thenApply(outcome -> outcome.orElseThrow(() ->
+                        new MulberryException(Reason.OUTCOME_UNKNOWN, "no answer within " + timeoutSeconds + " s")));
+    }
+
+    /** The venue reports a finished amend as a closed target, while its posting stays live. */
+    private static void requireCancellableTarget(Session session, Cancel cancel) {
+        long targetId = cancel.targetRequestId();
+        // The cancel is final, so a failed query must not fail the command.
+        List<Report> reports = session.getRequestStatus(cancel.instrument(), targetId)
+                .exceptionally(_ -> List.of())
+                .join();
+        for (Report report : reports) {
+            if (report.requestId() == targetId
+                    && report.targetRequestId() != 0
+                    && report.targetRequestId() != targetId
+                    && report.type() != ReportType.POSTED
+                    && !report.isFill()) {
+                throw new MulberryException(
+                        Reason.UNKNOWN_TARGET,
+                        "nothing was cancelled: request " + targetId + " is an amend or a cancel of request "
+                                + report.targetRequestId());
+            }
+        }
     }
 
     /** The venue accepts every cancel, even one with a mistyped target, which leaves the intended posting live. */

@@ -104,6 +104,18 @@ class VenueSessionTest {
     }
 
     @Test
+    void aCancelWithTheIdOfAnAmendFailsAndNamesThePosting() throws IOException {
+        runSuccessfully("instruments load " + writeFile("amended.csv", "symbol\nAMENDED"));
+        runSuccessfully("post AMENDED --side sell --price 1 --quantity 100 --request-id 21" + asDealer);
+        runSuccessfully("amend AMENDED 21 --price 2 --request-id 22" + asDealer);
+
+        assertFails("cancel AMENDED 22" + asDealer, "an amend or a cancel of request 21");
+
+        runSuccessfully("cancel AMENDED 21" + asDealer);
+        assertThat(runSuccessfully("cancel AMENDED 21" + asDealer)).contains("TARGET_CLOSED");
+    }
+
+    @Test
     void aRefusedRepeatDoesNotClaimThatTheRequestChangedNothing() throws IOException {
         runSuccessfully("accounts load " + writeFile("pension.csv", "account,role,secret\npension,trader," + SECRET));
         String order =
