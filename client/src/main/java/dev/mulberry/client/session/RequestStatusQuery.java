@@ -23,7 +23,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Reads a request's reports from {@code minTimestamp} on. Fails with {@code HISTORY_EXPIRED} if retention may hide its outcome. */
 final class RequestStatusQuery extends ShardQuery<List<Report>> {
-    /** Another site's final report of a cancel can be stamped this long before the cancel's acceptance. */
+    /** Another site's final report of a cancel or an amend can be stamped this long before the request's acceptance. */
     private static final long MAX_CLOCK_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final List<Report> reports = new ArrayList<>();
@@ -88,7 +88,8 @@ final class RequestStatusQuery extends ShardQuery<List<Report>> {
                         ? report.type() == ReportType.CANCELLED && report.filledQuantity() >= 0
                         : switch (report.type()) {
                             case POSTED -> report.timestamp() > archivedTimestamp;
-                            case CANCEL_PENDING -> report.timestamp() - MAX_CLOCK_DIFFERENCE_NANOS > archivedTimestamp;
+                            case CANCEL_PENDING, AMEND_PENDING ->
+                                report.timestamp() - MAX_CLOCK_DIFFERENCE_NANOS > archivedTimestamp;
                             case SUSPENDED, RESUMED, IN_DOUBT -> false;
                             default -> !report.maker();
                         });
