@@ -8,4 +8,6 @@ An independent tester (a model) found it before 0.6.0. A trader logged on every 
 
 **Test.** `ResumePointTest.aLogoutStoresATokenThatCoversTheLastReport`.
 
-**Cost.** A Logout waits for the reports that the gateway has received, for at most 1.5 s. A client that always drops its connection within 1 s, without a Logout, still saves no token.
+**Cost.** A Logout waits for the reports that the gateway has received, for at most 1.5 s.
+
+**Without a Logout.** A disconnect also saves the token, unless it drops a queued report (`ResumePointTest.briefConnectionsWithoutALogoutAdvanceTheToken`).

@@ -99,16 +99,26 @@ public final class Session implements AutoCloseable {
         driver.enqueueRequest(request);
     }
 
+    /** Like {@link #send(Request)}, for a request that has already waited elsewhere: {@code age} counts towards its request timeout. */
+    public void sendWithAge(Request request, Duration age) {
+        long ageNanos = toAgeNanos(age);
+        driver.enqueueTask(() -> driver.getCore().sendRequest(request, ageNanos));
+    }
+
     /**
      * Repeats a mass cancel that a site accepted from an earlier session {@code age} ago, in case that site was lost with it. It
      * spares what the account has placed since, and the listener hears of no second acceptance.
      */
     public void repeatMassCancel(MassCancel massCancel, Duration age) {
+        long ageNanos = toAgeNanos(age);
+        driver.enqueueTask(() -> driver.getCore().repeatMassCancel(massCancel, ageNanos));
+    }
+
+    private static long toAgeNanos(Duration age) {
         if (age.isNegative()) {
             throw new IllegalArgumentException("age must not be negative: " + age);
         }
-        long ageNanos = age.toNanos();
-        driver.enqueueTask(() -> driver.getCore().repeatMassCancel(massCancel, ageNanos));
+        return age.toNanos();
     }
 
     /**

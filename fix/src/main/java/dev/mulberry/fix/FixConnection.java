@@ -90,6 +90,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 // logon.
                 paused -> venueSession.thenAccept(venue -> venue.setReportsPaused(paused)));
         queues.getReportSteps().addStep(() -> requestsResumed, () -> {});
+        queues.getRelaySteps().addStep(() -> requestsResumed, () -> {});
         this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
     }
@@ -172,6 +173,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             context.connections().remove(logon.getSessionId(), this);
         }
         if (bridge != null) {
+            if (requestsResumed.isDone()) {
+                bridge.saveFinalResumeToken(this::runUnlessLoggedOnAgain);
+            }
             context.commit().deferOutput(bridge::close);
             if (!context.settings().cancelOnDisconnect().isZero()) {
                 channel.eventLoop().schedule(bridge::close, MAX_VENUE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
@@ -186,6 +190,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     private void runAheadOfSteps(Runnable action) {
         context.eventLoop().execute(() -> context.commit().runStep(action));
+    }
+
+    private void runUnlessLoggedOnAgain(Runnable action) {
+        runAheadOfSteps(() -> {
+            if (!context.connections().containsKey(Objects.requireNonNull(logon).getSessionId())) {
+                action.run();
+            }
+        });
     }
 
     private void authenticateClient(@Nullable InboundMessage message) {
@@ -211,6 +223,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 !request.getCancelOnDisconnect().isZero(),
                 state.cursor().readResumePoint(),
                 queues.getReportSteps(),
+                queues.getRelaySteps(),
                 this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);
@@ -254,6 +267,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
         ageSeconds = 0;
+        if (request.resetsSequences()) {
+            state.restoreGuard().recordReset(context.startMillis());
+        }
         state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
         if (state.messages().isNewSession()) {
             state.restoreGuard().recordFirstLogon(context.startMillis());
@@ -279,20 +295,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 context.commit(),
                 memory,
                 layer::sendMessage);
+        BookFeeds bookFeeds = new BookFeeds(
+                venue, directory, queues.getBookSteps(), memory, layer::sendMessage, state.cursor()::recordBook);
         router = new ApplicationRouter(
                 id.dropCopy(),
                 orders,
                 new SecurityLists(venue, context.listQueries(), queues.getQuerySteps(), memory, layer::sendMessage),
-                new BookFeeds(
-                        venue,
-                        directory,
-                        queues.getBookSteps(),
-                        memory,
-                        layer::sendMessage,
-                        state.cursor()::recordBook),
+                bookFeeds,
                 queues.getQuerySteps(),
                 layer::sendMessage);
-        return venueBridge.start(state.cursor(), orders).andThen(PagedTask.of(() -> requestsResumed.complete(true)));
+        return venueBridge
+                .start(state.cursor(), orders, bookFeeds::onReport)
+                .andThen(PagedTask.of(() -> requestsResumed.complete(true)));
     }
 
     private PagedTask receiveMessage(InboundMessage message, CompletableFuture<?> lookup) {

@@ -47,6 +47,35 @@ class ResumePointTest extends SharedVenueFixture {
         }
     }
 
+    @Test
+    void briefConnectionsWithoutALogoutAdvanceTheToken() throws Exception {
+        SessionId id = new SessionId(venue.addAccount(AccountRole.TRADER), /* dropCopy= */ false);
+        String bond = venue.addInstrument();
+        venue.logOn(0, id.account(), "").close();
+        long firstPositionSum = sumDeliveredPositions(id);
+
+        // A disconnect that drops a queued step stores no token.
+        for (int index = 0; index < 5; index++) {
+            awaitDisconnect(id);
+            try (FixClient trader = new FixClient(id.account(), "")) {
+                trader.logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD).expectMessage("35=A");
+                trader.sendRequest("D", "11=order" + index + "|54=1|40=2|44=100|38=10|" + bond);
+                trader.expectMessage("150=0");
+            }
+        }
+
+        assertThat(sumDeliveredPositions(id)).isGreaterThan(firstPositionSum);
+    }
+
+    private void awaitDisconnect(SessionId id) throws Exception {
+        GatewayContext context = venue.getContext(0);
+        while (context.eventLoop()
+                .submit(() -> context.connections().containsKey(id))
+                .get()) {
+            Thread.sleep(5);
+        }
+    }
+
     private long sumDeliveredPositions(SessionId id) throws Exception {
         ResumeToken token = readResumePoint(id).token();
         return token.getDeliveredCursor(0).getPosition(0)

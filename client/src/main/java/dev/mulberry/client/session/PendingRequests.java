@@ -56,6 +56,9 @@ final class PendingRequests {
         final Request request;
         final long expiryNanos;
 
+        /** The part of the request timeout that had passed when the session got the request. */
+        long initialAgeNanos;
+
         /** A copy awaits its answer on the active link. */
         boolean inFlight;
 
@@ -139,6 +142,7 @@ final class PendingRequests {
     private final RefusalVerifier verifier;
     private final RefusalReporter refusals;
     private final Cursors cursors;
+    private final LongSupplier nanoClock;
     private final RequestEncoder encoder;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -174,6 +178,7 @@ final class PendingRequests {
         verifier = new RefusalVerifier(querySender, nanoClock);
         refusals = new RefusalReporter(resendDetector, verifier, uncertainRequests, listener);
         this.cursors = cursors;
+        this.nanoClock = nanoClock;
         this.encoder = encoder;
         this.options = options;
         this.listener = listener;
@@ -261,7 +266,7 @@ final class PendingRequests {
         return result;
     }
 
-    void addRequest(Request request, @Nullable FrameWriter writer, long nowNanos) {
+    void addRequest(Request request, long ageNanos, @Nullable FrameWriter writer, long nowNanos) {
         Entry existing = entriesById.get(request.requestId());
         Request openRequest = existing != null ? existing.request : verifier.findRequest(request.requestId());
         if (openRequest != null && !openRequest.equals(request)) {
@@ -293,6 +298,10 @@ final class PendingRequests {
             nextScanNanos = nowNanos + options.getRequestTimeout().toNanos();
         }
         Entry entry = new Entry(request, nowNanos + options.getRequestTimeout().toNanos());
+        entry.initialAgeNanos = ageNanos;
+        if (ageNanos > 0) {
+            nextScanNanos = Math.min(nextScanNanos, nowNanos + getScanIntervalNanos());
+        }
         // This copy needs the whole answer, of which the previous one has consumed a part.
         entry.uncertain = existing != null;
         entry.hasNewId = unsentIds.removeId(request.requestId());
@@ -525,7 +534,7 @@ final class PendingRequests {
                 ? Long.MAX_VALUE
                 : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
         if (!entriesById.isEmpty() && nowNanos >= nextScanNanos) {
-            nextScanNanos = nowNanos + options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
+            nextScanNanos = nowNanos + getScanIntervalNanos();
             for (Entry expired : selectEntries(entry -> isExpired(entry, nowNanos))) {
                 if (hasRepeatedAnswer(expired)) {
                     removeAnsweredEntry(expired.request.requestId());
@@ -630,6 +639,10 @@ final class PendingRequests {
         }
     }
 
+    private long getScanIntervalNanos() {
+        return options.getRequestTimeout().toNanos() / EXPIRY_SCANS_PER_TIMEOUT;
+    }
+
     private long getSubmissionNanos(Entry entry) {
         return entry.expiryNanos - options.getRequestTimeout().toNanos();
     }
@@ -671,7 +684,8 @@ final class PendingRequests {
     }
 
     private static boolean isExpired(Entry entry, long nowNanos) {
-        return nowNanos >= entry.expiryNanos && (!entry.request.isCancel() || hasRepeatedAnswer(entry));
+        return nowNanos >= entry.expiryNanos - entry.initialAgeNanos
+                && (!entry.request.isCancel() || hasRepeatedAnswer(entry));
     }
 
     /** Returns whether {@code entry} was answered and is merely not final. A repeat that a failure has interrupted does not count. */
@@ -692,7 +706,8 @@ final class PendingRequests {
     }
 
     private void sendEntry(Entry entry, @Nullable FrameWriter writer) {
-        if (writer == null) {
+        // The next scan ends an expired request.
+        if (writer == null || (entry.initialAgeNanos > 0 && isExpired(entry, nanoClock.getAsLong()))) {
             return;
         }
         Instrument instrument = entry.request.instrument();

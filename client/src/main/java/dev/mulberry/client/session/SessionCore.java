@@ -142,6 +142,11 @@ public final class SessionCore {
 
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
     public void sendRequest(Request request) {
+        sendRequest(request, /* ageNanos= */ 0);
+    }
+
+    /** Sends {@code request} with a request timeout that is shorter by {@code ageNanos}. */
+    public void sendRequest(Request request, long ageNanos) {
         long nowNanos = nanoClock.getAsLong();
         if (closed) {
             requests.rejectCopy(request, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
@@ -152,7 +157,7 @@ public final class SessionCore {
             requests.rejectCopy(
                     request, nowNanos, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
         } else {
-            requests.addRequest(request, links.getWriter(), nowNanos);
+            requests.addRequest(request, ageNanos, links.getWriter(), nowNanos);
             if (request.isCancel()) {
                 hasSentCancel = true;
                 cancelRelay.addCancel(request, nowNanos);

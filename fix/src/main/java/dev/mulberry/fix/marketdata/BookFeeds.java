@@ -3,6 +3,9 @@ package dev.mulberry.fix.marketdata;
 import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
@@ -46,6 +49,7 @@ public final class BookFeeds {
     private final Consumer<OutboundMessage> output;
     private final Consumer<Book> sentBookHandler;
     private final Map<String, Set<Feed>> feedsByRequestId = new HashMap<>();
+    private final Map<Integer, Set<Feed>> feedsByInstrumentId = new HashMap<>();
     private int feedCount;
 
     public BookFeeds(
@@ -82,6 +86,13 @@ public final class BookFeeds {
         feedsByRequestId.values().forEach(feeds -> feeds.forEach(Feed::scheduleSnapshot));
     }
 
+    /** Keeps the books that are older than {@code report} from following it. The venue sends no such book after the report. */
+    public void onReport(Report report) {
+        feedsByInstrumentId
+                .getOrDefault(report.instrumentId(), Set.of())
+                .forEach(feed -> feed.markIfOutdated(report.eventId()));
+    }
+
     private void startFeeds(BookRequest request) throws RequestRefusal {
         if (feedsByRequestId.containsKey(request.id())) {
             throw new RequestRefusal(MDReqRejReason.DUPLICATE_MDREQID, Reason.REQUEST_ID_REUSED, "MDReqID is in use");
@@ -93,7 +104,20 @@ public final class BookFeeds {
         Set<Feed> feeds = new HashSet<>();
         request.instruments().forEach(instrument -> feeds.add(new Feed(request, instrument)));
         feedsByRequestId.put(request.id(), feeds);
+        for (Feed feed : feeds) {
+            feedsByInstrumentId
+                    .computeIfAbsent(feed.instrument.id(), _ -> new HashSet<>())
+                    .add(feed);
+        }
         feedCount += feeds.size();
+    }
+
+    private static <K> void removeFeed(Map<K, Set<Feed>> feedsByKey, K key, Feed feed) {
+        Set<Feed> feeds = Objects.requireNonNull(feedsByKey.get(key));
+        feeds.remove(feed);
+        if (feeds.isEmpty()) {
+            feedsByKey.remove(key);
+        }
     }
 
     /** Returns whether {@code requestId} had any. */
@@ -120,22 +144,51 @@ public final class BookFeeds {
     /** One instrument of one request. */
     private final class Feed {
         private final BookRequest request;
+        private final Instrument instrument;
         private final AtomicReference<@Nullable Book> unsentBook = new AtomicReference<>();
-        private final CompletableFuture<?> query;
+        private CompletableFuture<?> query;
         private @Nullable Book sentBook;
+
+        /** The cursor of the latest book that a report has overtaken. */
+        private @Nullable Cursor outdatedCursor;
+
         private boolean stopped;
         private boolean snapshotScheduled;
 
         Feed(BookRequest request, Instrument instrument) {
             this.request = request;
-            this.query = request.subscription()
+            this.instrument = instrument;
+            this.query = startQuery();
+        }
+
+        private CompletableFuture<?> startQuery() {
+            CompletableFuture<?> started = request.subscription()
                     ? venue.subscribeToBook(instrument, request.depth(), UPDATE_INTERVAL, this::onBook)
                     : venue.getBook(instrument, request.depth()).thenAccept(this::onBook);
-            var _ = query.whenComplete((_, failure) -> {
-                if (failure != null) {
+            var _ = started.whenComplete((_, failure) -> {
+                if (failure != null && !started.isCancelled()) {
                     steps.addStep(() -> endRequest(failure));
                 }
             });
+            return started;
+        }
+
+        /** A running subscription would send no further book if the report has left the levels unchanged. */
+        private void restartQuery() {
+            query.cancel(false);
+            query = startQuery();
+        }
+
+        private void markIfOutdated(EventId eventId) {
+            Book unsent = unsentBook.get();
+            Book latestBook = unsent != null ? unsent : sentBook;
+            if (latestBook != null && latestBook.cursor().getPosition(eventId.origin()) < eventId.position()) {
+                outdatedCursor = latestBook.cursor();
+            }
+        }
+
+        private boolean isOutdated(Book book) {
+            return book.cursor().equals(outdatedCursor);
         }
 
         /** Called on the client library's thread. */
@@ -152,6 +205,12 @@ public final class BookFeeds {
             Book book = Objects.requireNonNull(unsentBook.getAndSet(null));
             if (stopped) {
                 memory.releaseBytes(estimateHeapBytes(book));
+                return;
+            }
+            if (isOutdated(book)) {
+                memory.releaseBytes(estimateHeapBytes(book));
+                outdatedCursor = sentBook == null ? null : sentBook.cursor();
+                restartQuery();
                 return;
             }
             if (sentBook == null) {
@@ -178,9 +237,19 @@ public final class BookFeeds {
 
         private void repeatSnapshot() {
             snapshotScheduled = false;
-            if (!stopped) {
-                output.accept(BookMessages.describeBook(request, Objects.requireNonNull(sentBook)));
+            if (stopped) {
+                return;
             }
+            if (unsentBook.get() == null) {
+                if (!isOutdated(Objects.requireNonNull(sentBook))) {
+                    output.accept(BookMessages.describeBook(request, sentBook));
+                    return;
+                }
+                restartQuery();
+            }
+            // The next book is then sent whole.
+            memory.releaseBytes(estimateHeapBytes(sentBook));
+            sentBook = null;
         }
 
         private void endRequest(Throwable failure) {
@@ -194,11 +263,8 @@ public final class BookFeeds {
             query.cancel(false);
             memory.releaseBytes(estimateHeapBytes(sentBook));
             feedCount--;
-            Set<Feed> feeds = Objects.requireNonNull(feedsByRequestId.get(request.id()));
-            feeds.remove(this);
-            if (feeds.isEmpty()) {
-                feedsByRequestId.remove(request.id());
-            }
+            removeFeed(feedsByRequestId, request.id(), this);
+            removeFeed(feedsByInstrumentId, instrument.id(), this);
         }
 
         private static int estimateHeapBytes(@Nullable Book book) {

@@ -4,6 +4,8 @@ import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
@@ -161,6 +163,13 @@ public final class InboundMessage extends InboundFields {
         return originalSendingTime == null || sendingTime == null
                 ? Duration.ZERO
                 : Duration.between(originalSendingTime, sendingTime);
+    }
+
+    /** Returns the largest of the intervals that {@link #requireFresh} checks, and at least zero. */
+    public Duration computeAge() {
+        Duration age =
+                computeResendDelay().plus(Collections.max(List.of(Duration.ZERO, queueDelay, delaySinceSending)));
+        return age.isNegative() ? Duration.ZERO : age;
     }
 
     /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */

@@ -12,7 +12,10 @@ import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingEventId the event that reported an amend as pending, if any
  * @param acceptanceMicros when a mass cancel was first accepted, or 0
  * @param relayMicros when another site accepted the relayed copy of this mass cancel, or of one that covers it, or 0
+ * @param initialAgeMicros the age of the client's message when the request was created
  */
 record FixRequest(
         long id,
@@ -40,7 +44,8 @@ record FixRequest(
         @Nullable Refusal refusal,
         @Nullable EventId pendingEventId,
         long acceptanceMicros,
-        long relayMicros)
+        long relayMicros,
+        long initialAgeMicros)
         implements JsonObject.Source {
     enum Kind {
         POST,
@@ -64,7 +69,7 @@ record FixRequest(
 
     FixRequest(
             long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
-        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0);
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0, 0);
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
@@ -80,7 +85,8 @@ record FixRequest(
                 refusal,
                 pendingEventId,
                 acceptanceMicros,
-                relayMicros);
+                relayMicros,
+                initialAgeMicros);
     }
 
     FixRequest withRefusal(RequestRefusal cause) {
@@ -97,7 +103,8 @@ record FixRequest(
                 newRefusal,
                 pendingEventId,
                 acceptanceMicros,
-                relayMicros);
+                relayMicros,
+                initialAgeMicros);
     }
 
     FixRequest withPendingEvent(EventId eventId) {
@@ -113,7 +120,8 @@ record FixRequest(
                 refusal,
                 eventId,
                 acceptanceMicros,
-                relayMicros);
+                relayMicros,
+                initialAgeMicros);
     }
 
     FixRequest withAcceptance(long timeMicros) {
@@ -129,7 +137,8 @@ record FixRequest(
                 refusal,
                 pendingEventId,
                 timeMicros,
-                relayMicros);
+                relayMicros,
+                initialAgeMicros);
     }
 
     FixRequest withRelayTime(long timeMicros) {
@@ -145,7 +154,30 @@ record FixRequest(
                 refusal,
                 pendingEventId,
                 acceptanceMicros,
-                timeMicros);
+                timeMicros,
+                initialAgeMicros);
+    }
+
+    FixRequest withInitialAge(Duration age) {
+        return new FixRequest(
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                refusal,
+                pendingEventId,
+                acceptanceMicros,
+                relayMicros,
+                TimeUnit.MICROSECONDS.convert(age));
+    }
+
+    /** Returns the age of the client's message at the time of {@code currentRequestId}. */
+    Duration computeAge(long currentRequestId) {
+        return Duration.of(initialAgeMicros + Math.max(0, currentRequestId - id), ChronoUnit.MICROS);
     }
 
     boolean isCoveredByRelay() {
@@ -218,6 +250,9 @@ record FixRequest(
                 .addNumber("acceptanceMicros", acceptanceMicros);
         if (isCoveredByRelay()) {
             json.addNumber("relayMicros", relayMicros);
+        }
+        if (initialAgeMicros != 0) {
+            json.addNumber("initialAgeMicros", initialAgeMicros);
         }
         if (pendingEventId != null) {
             json.addObject("pendingEventId", Fill.describeEventId(pendingEventId));

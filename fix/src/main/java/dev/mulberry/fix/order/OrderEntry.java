@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** The translators of one logged-on connection, between the client's messages and the venue's requests and reports. */
 public final class OrderEntry {
     private final OrderStore orders;
+    private final RestoreGuard restoreGuard;
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
     private final RequestTranslator requests;
@@ -32,6 +33,7 @@ public final class OrderEntry {
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
+        this.restoreGuard = unknownOrderCheck.getGuard();
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
         this.requests =
@@ -67,7 +69,7 @@ public final class OrderEntry {
     /** Continues what earlier connections left unanswered. No other message or report may be translated meanwhile. */
     PagedTask resumeRequests(StepQueue reportSteps) {
         orders.deleteExpiredRows(Instant.now());
-        return venue.resumeOpenRequests(pendingQuotes::trackBatch, request -> {
+        return venue.resumeOpenRequests(restoreGuard.getLastUnrepeatableId(), pendingQuotes::trackBatch, request -> {
             CompletableFuture<Boolean> executed = venue.queryWasExecuted(request);
             reportSteps.addStep(() -> executed, () -> {
                 if (!executed.join()) {

@@ -234,13 +234,14 @@ final class QuoteTranslator {
     /** @param current the side that stood until this message. One that was withdrawn earlier has lost its time priority */
     private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder current) {
         if (current != null && isReprice(terms)) {
-            long amendId = venue.sendRequest(Kind.AMEND, "", current, terms);
+            long amendId = venue.sendRequest(Kind.AMEND, "", current, terms, message.computeAge());
             orders.saveOrder(current.withRepriceSent(amendId));
             change.requestIds().add(amendId);
             change.orderIds().add(current.id());
         } else if (!isReprice(terms)) {
             long replacedId = current == null ? 0 : current.id();
-            FixOrder order = venue.sendNewOrder("", terms, Booking.parseBooking(message), replacedId);
+            FixOrder order =
+                    venue.sendNewOrder("", terms, Booking.parseBooking(message), replacedId, message.computeAge());
             orders.saveQuote(order.withNewQuote(
                     message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD)));
             change.requestIds().add(order.id());

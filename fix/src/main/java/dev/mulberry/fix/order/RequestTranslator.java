@@ -130,7 +130,11 @@ final class RequestTranslator {
         switch (type) {
             case MsgType.ORDER_SINGLE ->
                 venue.sendNewOrder(
-                        clOrdId, parseTerms(message, 0), Booking.parseBooking(message), /* replacedRequestId= */ 0);
+                        clOrdId,
+                        parseTerms(message, 0),
+                        Booking.parseBooking(message),
+                        /* replacedRequestId= */ 0,
+                        message.computeAge());
             case MsgType.ORDER_CANCEL_REPLACE_REQUEST -> replaceOrder(clOrdId, findTarget(message), message);
             case MsgType.ORDER_CANCEL_REQUEST -> {
                 FixOrder order = findTarget(message);
@@ -158,7 +162,7 @@ final class RequestTranslator {
                 "",
                 Booking.formatAccount(order.booking(), venue.getLogon().accountId()));
         if (venue.isDealer()) {
-            venue.sendRequest(Kind.AMEND, clOrdId, order, terms);
+            venue.sendRequest(Kind.AMEND, clOrdId, order, terms, message.computeAge());
         } else if (order.state() == State.PENDING_REPLACE || order.state() == State.PENDING_CANCEL) {
             throw new RequestRefusal(
                     CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS,
@@ -173,7 +177,12 @@ final class RequestTranslator {
                 instrumentChecks.requireValidTerms(
                         terms.subtractFills(order.filledQuantity()), message.getArrivalTime());
             }
-            venue.sendRequest(Kind.REPLACE, clOrdId, orders.saveOrder(order.withState(State.PENDING_REPLACE)), terms);
+            venue.sendRequest(
+                    Kind.REPLACE,
+                    clOrdId,
+                    orders.saveOrder(order.withState(State.PENDING_REPLACE)),
+                    terms,
+                    message.computeAge());
         }
     }
 

@@ -21,6 +21,7 @@ public final class RestoreGuard {
     private static final String SITE = "site";
     private static final String SITE_CHANGE_MILLIS = "site_change_millis";
     private static final String LAST_EARLIER_REQUEST_ID = "last_earlier_request_id";
+    private static final String LAST_UNREPEATABLE_REQUEST_ID = "last_unrepeatable_request_id";
     private static final String UNKNOWN_ORDER_PREFIX = "unknown_order_millis_";
 
     private static final Set<ReportType> ORDER_REPORT_TYPES = Set.of(
@@ -46,6 +47,20 @@ public final class RestoreGuard {
             properties.writeNumber(LAST_EARLIER_REQUEST_ID, orders.getLastRequestId());
         }
         properties.writeNumber(GATEWAY_START_MILLIS, gatewayStartMillis);
+    }
+
+    /**
+     * Call before {@link #recordLogon}. A client resets after a restore, so it may already have been told that the venue refused a
+     * request that the directory shows as unanswered.
+     */
+    public void recordReset(long gatewayStartMillis) {
+        if (properties.readNumber(GATEWAY_START_MILLIS, 0) != gatewayStartMillis) {
+            properties.writeNumber(LAST_UNREPEATABLE_REQUEST_ID, orders.getLastRequestId());
+        }
+    }
+
+    long getLastUnrepeatableId() {
+        return properties.readNumber(LAST_UNREPEATABLE_REQUEST_ID, 0);
     }
 
     /** Records that the directory lacked the session, which may have traded through a lost directory or since a backup. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,12 @@ public final class VenueBridge implements SessionListener {
     private static final int STREAM_START_TIMEOUT_SECONDS = 8;
 
     /** What exists only once the client is authenticated. */
-    private record Translators(ReportCursor cursor, OrderEntry orders) {}
+    private record Translators(ReportCursor cursor, OrderEntry orders, Consumer<Report> reportObserver) {}
 
     private final InstrumentDirectory directory;
     private final ReportCursor.ResumePoint resumePoint;
     private final StepQueue steps;
+    private final StepQueue relaySteps;
     private final boolean cancelsOnDisconnect;
     private final Consumer<String> logoutAction;
     private final CompletableFuture<Session> connectedSession;
@@ -59,11 +61,13 @@ public final class VenueBridge implements SessionListener {
             boolean cancelsOnDisconnect,
             ReportCursor.ResumePoint resumePoint,
             StepQueue steps,
+            StepQueue relaySteps,
             Consumer<String> logoutAction) {
 
         this.directory = client.getInstrumentDirectory();
         this.resumePoint = resumePoint;
         this.steps = steps;
+        this.relaySteps = relaySteps;
         this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.logoutAction = logoutAction;
         this.connectedSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
@@ -82,8 +86,8 @@ public final class VenueBridge implements SessionListener {
     }
 
     /** Call once both logons have succeeded. The returned task must end before any message or report is translated. */
-    public PagedTask start(ReportCursor cursor, OrderEntry orders) {
-        translators = new Translators(cursor, orders);
+    public PagedTask start(ReportCursor cursor, OrderEntry orders, Consumer<Report> reportObserver) {
+        translators = new Translators(cursor, orders, reportObserver);
         cursor.recordLogon(resumePoint, startToken.join());
         return orders.resumeRequests(steps);
     }
@@ -102,6 +106,19 @@ public final class VenueBridge implements SessionListener {
         return saved;
     }
 
+    /** Saves a token on {@code stepExecutor} after the queue of reports has been closed, unless that has dropped a report. */
+    public void saveFinalResumeToken(Executor stepExecutor) {
+        Session session = venueSession.join();
+        var _ = venueSession.thenRunAsync(
+                () -> {
+                    ResumeToken token = session.getResumeToken().join();
+                    if (!steps.hasDroppedSteps()) {
+                        stepExecutor.execute(() -> getCursor().saveResumeToken(token));
+                    }
+                },
+                session.getExecutor());
+    }
+
     public void close() {
         var _ = connectedSession.thenAccept(Session::close);
     }
@@ -118,7 +135,7 @@ public final class VenueBridge implements SessionListener {
         } else {
             steps.addStep(() -> {
                 getOrders().recordAcknowledgement(report.requestId());
-                if (getCursor().recordReport(report)) {
+                if (recordReport(report)) {
                     getReports().onReport(report);
                 }
             });
@@ -158,7 +175,7 @@ public final class VenueBridge implements SessionListener {
     @Override
     public void onCancelRelayed(Request cancel, int site) {
         if (cancel instanceof MassCancel massCancel) {
-            steps.addTask(0, PagedTask.createLazily(() -> getOrders().recordMassCancelRelay(massCancel)));
+            relaySteps.addTask(0, PagedTask.createLazily(() -> getOrders().recordMassCancelRelay(massCancel)));
         }
     }
 
@@ -197,10 +214,16 @@ public final class VenueBridge implements SessionListener {
         Instrument instrument = directory.findById(fill.instrumentId());
         if (instrument == null) {
             logoutAction.accept(UNAVAILABLE_TEXT);
-        } else if (getCursor().recordReport(fill)
+        } else if (recordReport(fill)
                 && (!getCursor().precedesFirstLogon(fill) || getReports().isOwnRequest(fill.requestId()))) {
             getReports().onFill(fill, instrument);
         }
+    }
+
+    /** Returns false if {@code report} has been recorded before. */
+    private boolean recordReport(Report report) {
+        Objects.requireNonNull(translators).reportObserver().accept(report);
+        return getCursor().recordReport(report);
     }
 
     private ReportTranslator getReports() {

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,17 +64,30 @@ final class VenueRequests {
     }
 
     /** @param replacedRequestId the posting that this one replaces and whose cancel has just been sent, or 0 */
-    FixOrder sendNewOrder(String clOrdId, Terms terms, @Nullable Booking booking, long replacedRequestId) {
+    FixOrder sendNewOrder(
+            String clOrdId, Terms terms, @Nullable Booking booking, long replacedRequestId, Duration age) {
         long id = allocateRequestId();
         storeAndSend(new FixRequest(
-                id, isDealer() ? Kind.POST : Kind.ORDER, clOrdId, getLogon().getSite(), id, replacedRequestId, terms));
+                        id,
+                        isDealer() ? Kind.POST : Kind.ORDER,
+                        clOrdId,
+                        getLogon().getSite(),
+                        id,
+                        replacedRequestId,
+                        terms)
+                .withInitialAge(age));
         return orders.saveOrder(FixOrder.createPending(id, clOrdId, terms, booking));
     }
 
     /** Sends a request that concerns the existing {@code order}, and returns its id. */
     long sendRequest(Kind kind, String clOrdId, FixOrder order, Terms terms) {
+        return sendRequest(kind, clOrdId, order, terms, Duration.ZERO);
+    }
+
+    long sendRequest(Kind kind, String clOrdId, FixOrder order, Terms terms, Duration age) {
         long id = allocateRequestId();
-        storeAndSend(new FixRequest(id, kind, clOrdId, getLogon().getSite(), order.id(), order.liveRequestId(), terms));
+        storeAndSend(new FixRequest(id, kind, clOrdId, getLogon().getSite(), order.id(), order.liveRequestId(), terms)
+                .withInitialAge(age));
         return id;
     }
 
@@ -85,7 +97,7 @@ final class VenueRequests {
         FixRequest replacement =
                 new FixRequest(id, Kind.ORDER, "", getLogon().getSite(), replace.orderId(), replace.id(), remainder);
         orders.addRequest(replacement);
-        sendAfterCommit(replacement.toOrder(replacedTimestamp));
+        sendAfterCommit(replacement.toOrder(replacedTimestamp), replace.computeAge(id));
         return id;
     }
 
@@ -121,9 +133,9 @@ final class VenueRequests {
                 refusal);
     }
 
-    /** Returns whether {@code request} has waited for the venue for the whole request timeout. */
+    /** Returns whether {@code request} has used up the request timeout. */
     boolean hasTimedOut(FixRequest request) {
-        return venue.nextRequestId() - request.id() >= TimeUnit.MICROSECONDS.convert(MIN_TIMEOUT_AGE);
+        return request.computeAge(venue.nextRequestId()).compareTo(MIN_TIMEOUT_AGE) >= 0;
     }
 
     FixRequest storeQuoteBatch(String clOrdId, QuoteBatch quotes) {
@@ -154,10 +166,12 @@ final class VenueRequests {
      * Returns a task that continues the requests that an earlier connection left without an answer. It places no trader's
      * replacement: a mass cancel or cancel-on-disconnect may have run while the venue held neither version of the order.
      *
-     * @param unrepeatableHandler receives each amend or replacement that may have run, and must not be sent again
+     * @param lastUnrepeatableId the last request whose refusal the client may have received from a run that the directory lacks
+     * @param unrepeatableHandler receives each order, amend or replacement that may have run, and must not be sent again
      */
-    PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
-        long oldestResendableId = venue.nextRequestId() - TimeUnit.MICROSECONDS.convert(MAX_RESEND_AGE);
+    PagedTask resumeOpenRequests(
+            long lastUnrepeatableId, Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
+        long currentRequestId = venue.nextRequestId();
         Set<Long> orderIdsWithCancel = new HashSet<>();
         MassCancelScopes openMassCancels = new MassCancelScopes();
         MassCancelScopes relayedMassCancels = new MassCancelScopes();
@@ -167,7 +181,8 @@ final class VenueRequests {
             }
         });
         PagedTask requestScan = orders.scanOpenRequests(request -> {
-            boolean stale = request.id() < oldestResendableId
+            Duration age = request.computeAge(currentRequestId);
+            boolean stale = age.compareTo(MAX_RESEND_AGE) > 0
                     || request.site() != getLogon().getSite();
             if (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE) {
                 orderIdsWithCancel.add(request.orderId());
@@ -189,13 +204,15 @@ final class VenueRequests {
                 orderIdsWithCancel.add(request.orderId());
             } else if (request.createsOrder() && request.id() != request.orderId()) {
                 unrepeatableHandler.accept(request);
+            } else if (request.id() <= lastUnrepeatableId && (request.createsOrder() || request.kind() == Kind.AMEND)) {
+                unrepeatableHandler.accept(request);
             } else {
                 if (request.isCoveredByRelay()) {
                     massCancelRepeats.restoreRelayAge(request);
                     relayedMassCancels.addMassCancel(request);
                 }
                 resentRequestIds.add(request.id());
-                sendAfterCommit(request.toVenueRequest());
+                sendAfterCommit(request.toVenueRequest(), age);
             }
         });
         // The site that made a cancel pending may have been lost before the others imported it.
@@ -295,14 +312,14 @@ final class VenueRequests {
 
     private void storeAndSend(FixRequest request) {
         orders.addRequest(request);
-        sendAfterCommit(request.toVenueRequest());
+        sendAfterCommit(request.toVenueRequest(), request.computeAge(request.id()));
     }
 
-    private void sendAfterCommit(Request request) {
+    private void sendAfterCommit(Request request, Duration age) {
         if (unacknowledgedIds.add(request.requestId())) {
             memory.chargeBytes(REQUEST_HEAP_BYTES);
         }
-        commit.deferOutput(() -> venue.send(request));
+        commit.deferOutput(() -> venue.send(request, age));
     }
 
     /** The stored id keeps ids rising if the clock was set back during a restart. */

@@ -17,7 +17,8 @@ public interface VenueSession {
     /** Ids are times in microseconds, so they also give a request's age. */
     long nextRequestId();
 
-    void send(Request request);
+    /** {@code age} counts towards the request timeout. */
+    void send(Request request, Duration age);
 
     void repeatMassCancel(MassCancel massCancel, Duration age);
 
@@ -36,8 +37,8 @@ public interface VenueSession {
             }
 
             @Override
-            public void send(Request request) {
-                session.send(request);
+            public void send(Request request, Duration age) {
+                session.sendWithAge(request, age);
             }
 
             @Override

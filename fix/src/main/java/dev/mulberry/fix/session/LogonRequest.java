@@ -124,7 +124,7 @@ public final class LogonRequest {
         return message.getUnsignedInt(HeartBtInt.FIELD);
     }
 
-    boolean resetsSequences() {
+    public boolean resetsSequences() {
         return message.isFlagSet(ResetSeqNumFlag.FIELD);
     }
 }

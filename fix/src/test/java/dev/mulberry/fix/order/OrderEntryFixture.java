@@ -54,6 +54,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private GroupCommit commit;
     private OrderEntry orderEntry;
     private long clockMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    private Duration lastSentAge = Duration.ZERO;
     private long lastPosition;
     private int site;
 
@@ -100,6 +101,10 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     <T extends Request> T takeRequest(Class<T> type) {
         assertThat(sentRequests.peek()).isInstanceOf(type);
         return type.cast(sentRequests.remove());
+    }
+
+    Duration getLastSentAge() {
+        return lastSentAge;
     }
 
     void expectNoRequest() {
@@ -157,7 +162,8 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     @Override
-    public void send(Request request) {
+    public void send(Request request, Duration age) {
+        lastSentAge = age;
         sentRequests.add(request);
     }
 

@@ -123,7 +123,7 @@ class RelayedMassCancelTest implements VenueSession {
     }
 
     @Override
-    public void send(Request request) {
+    public void send(Request request, Duration age) {
         sentRequests.add(request);
     }
 
@@ -158,10 +158,11 @@ class RelayedMassCancelTest implements VenueSession {
     }
 
     private static void resumeRequests(VenueRequests requests) {
-        PagedTasks.runAllPages(requests.resumeOpenRequests(_ -> {}, _ -> {}));
+        PagedTasks.runAllPages(requests.resumeOpenRequests(/* lastUnrepeatableId= */ 0, _ -> {}, _ -> {}));
     }
 
     private static void sendPosting(VenueRequests requests, String clOrdId, Instrument instrument) {
-        requests.sendNewOrder(clOrdId, new Terms(instrument, Side.BUY, 99, 100, 0, TimeInForce.DAY), null, 0);
+        requests.sendNewOrder(
+                clOrdId, new Terms(instrument, Side.BUY, 99, 100, 0, TimeInForce.DAY), null, 0, Duration.ZERO);
     }
 }

@@ -65,7 +65,8 @@ class StoredRecordsTest {
                         new FixRequest.Refusal(25, Reason.HALTED, text),
                         eventId,
                         26,
-                        29),
+                        29,
+                        30),
                 new FixRequest(19, FixRequest.Kind.MASS_CANCEL, text, 0, 0, 0, null),
                 new Fill(eventId, 20, 21, text, text, Side.BUY, 22, 23, 24, 0, booking))) {
             assertThat((Object) Database.parseJson(JsonObject.formatObject(stored), stored.getClass()))
