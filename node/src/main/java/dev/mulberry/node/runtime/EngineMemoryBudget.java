@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
  * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels
- * can exceed that half, so the pending requests of other accounts count only against cancels that stop nothing.
+ * can exceed that half, so the pending requests of other accounts count only beyond {@link #UNCOUNTED_PENDING_FACTOR}.
  */
 public final class EngineMemoryBudget {
     /** A row takes up to 336 bytes. Three sites that are cut off from each other can each reach the limit. */
@@ -123,7 +123,9 @@ public final class EngineMemoryBudget {
 
     /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}, which only cancels get. */
     public Verdict checkRow(int accountId, RowPool table, long extraRowCount) {
-        long uncountedRowCount = extraRowCount > 0 ? 0 : Math.min(pendingRowCount, UNCOUNTED_PENDING_FACTOR * rowLimit);
+        // Against a cancel, only the pending requests that a known target can explain are uncounted.
+        long targetRowCount = extraRowCount > 0 ? Math.clamp(liveRowCount - pendingRowCount, 0, rowLimit) : rowLimit;
+        long uncountedRowCount = Math.min(pendingRowCount, UNCOUNTED_PENDING_FACTOR * targetRowCount);
         long raisedLimit = rowLimit + extraRowCount;
         boolean tableHasRoom = table.getFreeCount() > 0
                 || isSmall(table)

@@ -232,6 +232,23 @@ class MemoryGuardTest {
         assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isBetween(ACCOUNT_LIMIT - 1, ACCOUNT_LIMIT);
     }
 
+    @Test
+    void pendingCancelsOfPostingsLeaveRoomForCancelsOfUnknownTargets() {
+        createEngines(3);
+        int postingCount = ROW_LIMIT * 2 / 3;
+        IntStream.range(0, postingCount).forEach(index -> submitCommand(0, writePost(2 + index % 4)));
+        IntStream.range(0, 100).forEach(_ -> submitCommand(0, writePost(1)));
+        IntStream.range(0, 2 * postingCount)
+                .map(index -> index / 2)
+                .forEach(index -> applyCommand(0, commands.writeCancel(2 + index % 4, ++requestId, 0, index + 1)));
+        budget.refreshTotals(requestId * REFRESH_NANOS);
+        assertThat(budget.getLiveRowCount()).isGreaterThan(ROW_LIMIT * 7 / 4);
+
+        assertThat(submitCommand(0, commands.writeWithdrawal(1, 1_000_000, 0, ++requestId, /* atAllSites= */ true)))
+                .isEqualTo(Verdict.ADMITTED);
+        assertThat(submitCommand(0, writeCancel(++requestId))).isEqualTo(Verdict.ADMITTED);
+    }
+
     private void createEngines(int siteCount) {
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
             engines[shardId] = new ShardEngine(EngineSettings.createDefault(0, siteCount), NO_LISTENER);
@@ -258,12 +275,16 @@ class MemoryGuardTest {
                 templateId != CancelCommandDecoder.TEMPLATE_ID && templateId != MassCancelCommandDecoder.TEMPLATE_ID;
         Verdict verdict = guard.checkCommand(engines[shardId], accountId, commands.getBuffer(), refusable);
         if (verdict == Verdict.ADMITTED) {
-            entry.reset();
-            entry.appendCommand(commands.getBuffer(), 0, length);
-            entry.writeHeader(1_800_000_000_000_000_000L + requestId * 1000, requestId * 1000, originVerified);
-            engines[shardId].apply(entry.getBuffer(), 0, entry.getLength());
+            applyCommand(shardId, length);
         }
         return verdict;
+    }
+
+    private void applyCommand(int shardId, int length) {
+        entry.reset();
+        entry.appendCommand(commands.getBuffer(), 0, length);
+        entry.writeHeader(1_800_000_000_000_000_000L + requestId * 1000, requestId * 1000, originVerified);
+        engines[shardId].apply(entry.getBuffer(), 0, entry.getLength());
     }
 
     private int writePost(int accountId) {
