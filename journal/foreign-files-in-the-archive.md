@@ -15,3 +15,8 @@ the files that are proved foreign was rejected: a rebuilt node has none of its o
 
 **Cost.** The first read walks the block headers of all later files, and each page those of its own file. After a restart, a node serves nothing from before
 a hole in its archive until the missing files are copied in.
+
+**A regression, found by another tester (a model).** A node had served one replacement, and its archived files were then removed. Another node's
+copies were refused, and the next replacement waited. The walk began at the nearest verified position, but checked the file that spans it at that
+file's end. Files are now checked at that position. A page also ends there: it used to run to the end of the block, where an abandoned history
+may already differ. `ForeignArchiveTest` has both cases.

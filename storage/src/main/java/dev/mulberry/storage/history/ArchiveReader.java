@@ -59,19 +59,25 @@ final class ArchiveReader {
     /** Advances {@code page} through part of a file that precedes {@code start}, or marks it expired if none has its next event. */
     void fillPage(HistoryPage page, IndexAndHash start) {
         verifiedPositions.add(start);
+        // Another replica's file may span this position, so files are checked there and not at their ends.
+        long verifiedIndex = verifiedPositions.stream()
+                .mapToLong(IndexAndHash::index)
+                .filter(index -> index >= page.getNextIndex())
+                .min()
+                .orElse(start.index());
         List<SegmentFile> files = directories.stream()
                 .flatMap(this::listFiles)
                 .sorted(Comparator.comparingLong(file -> file.getPrevious().index()))
                 .toList()
                 .reversed();
         List<SegmentFile> candidates = selectCandidates(files, page.getNextIndex());
-        if (scanCandidates(candidates, files, start.index(), page)) {
+        if (scanCandidates(candidates, files, verifiedIndex, page)) {
             return;
         }
         if (!candidates.isEmpty()) {
-            verifyFilesAfter(page.getNextIndex(), files, start.index());
+            verifyFilesAfter(page.getNextIndex(), files, verifiedIndex);
         }
-        if (!scanCandidates(candidates, files, start.index(), page)) {
+        if (!scanCandidates(candidates, files, verifiedIndex, page)) {
             page.setStatus(HistoryPage.Status.EXPIRED);
             candidates.forEach(file -> reportPath(
                     file.path(), "it is damaged, belongs to another history, or a later file of this log is missing"));
@@ -80,11 +86,11 @@ final class ArchiveReader {
 
     /** Returns whether one of {@code candidates} has advanced {@code page}. Those of two replicas may overlap. */
     private boolean scanCandidates(
-            List<SegmentFile> candidates, List<SegmentFile> files, long startIndex, HistoryPage page) {
+            List<SegmentFile> candidates, List<SegmentFile> files, long verifiedIndex, HistoryPage page) {
         long fromIndex = page.getNextIndex();
         for (SegmentFile file : candidates) {
-            IndexAndHash end = readEndPosition(file, startIndex);
-            if (end.index() >= fromIndex && verifyFile(file, end, files, startIndex)) {
+            IndexAndHash end = readEndPosition(file, verifiedIndex);
+            if (end.index() >= fromIndex && verifyFile(file, end, files, verifiedIndex)) {
                 try (BlockCursor cursor = openCursor(file)) {
                     scanner.scanBlocks(cursor, end.index(), page);
                 } catch (IOException e) {
@@ -98,28 +104,24 @@ final class ArchiveReader {
         return false;
     }
 
-    /** Follows the chain of {@code files}, which are newest first, from the nearest verified position back to {@code minIndex}. */
-    private void verifyFilesAfter(long minIndex, List<SegmentFile> files, long startIndex) {
-        long reachedIndex = verifiedPositions.stream()
-                .mapToLong(IndexAndHash::index)
-                .filter(index -> index >= minIndex)
-                .min()
-                .orElse(startIndex);
+    /** Follows the chain of {@code files}, which are newest first, from {@code verifiedIndex} back to {@code minIndex}. */
+    private void verifyFilesAfter(long minIndex, List<SegmentFile> files, long verifiedIndex) {
+        long reachedIndex = verifiedIndex;
         for (SegmentFile file : files) {
             if (reachedIndex >= minIndex
                     && file.name().mayContain(reachedIndex)
-                    && verifyFile(file, readEndPosition(file, startIndex), files, startIndex)) {
+                    && verifyFile(file, readEndPosition(file, verifiedIndex), files, verifiedIndex)) {
                 reachedIndex = file.getPrevious().index();
             }
         }
     }
 
     /** Returns whether {@code end}, and so all of {@code file} before it, is verified or lies within a verified file. */
-    private boolean verifyFile(SegmentFile file, IndexAndHash end, List<SegmentFile> files, long startIndex) {
+    private boolean verifyFile(SegmentFile file, IndexAndHash end, List<SegmentFile> files, long verifiedIndex) {
         boolean isVerified = verifiedPositions.contains(end)
                 || selectCandidates(files, end.index()).stream()
                         .anyMatch(other -> !other.equals(file)
-                                && verifiedPositions.contains(readEndPosition(other, startIndex))
+                                && verifiedPositions.contains(readEndPosition(other, verifiedIndex))
                                 && readEndPosition(other, end.index()).equals(end));
         if (isVerified) {
             verifiedPositions.add(end);

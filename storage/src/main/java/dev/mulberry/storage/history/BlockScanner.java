@@ -32,7 +32,7 @@ final class BlockScanner {
             if (header.last().index() >= page.getNextIndex()
                     && header.lastTimestamp() >= query.minTimestamp()
                     && (!hasKeys || cursor.readFilter(header).mayMatch(query))) {
-                page.scanBlock(readEvents(cursor, header));
+                page.scanBlock(readEvents(cursor, header), lastIndex);
                 decodedCount++;
             } else {
                 page.skipThrough(header.last().index());

@@ -64,8 +64,15 @@ public final class HistoryPage {
 
     /** Copies the matching events of a block that starts at or before the next index. */
     void scanBlock(EventBatch block) {
+        scanBlock(block, Long.MAX_VALUE);
+    }
+
+    void scanBlock(EventBatch block, long lastIndex) {
         long firstIndex = block.getFirstIndex();
-        while (!isFinished() && nextIndex >= firstIndex && nextIndex - firstIndex < block.getEventCount()) {
+        while (!isFinished()
+                && nextIndex >= firstIndex
+                && nextIndex <= lastIndex
+                && nextIndex - firstIndex < block.getEventCount()) {
             if (query.matches(block.getEvent((int) (nextIndex - firstIndex), view))) {
                 events.add(view);
             }

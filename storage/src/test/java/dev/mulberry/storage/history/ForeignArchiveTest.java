@@ -35,11 +35,7 @@ class ForeignArchiveTest {
         archiveOtherHistory(0);
         List<String> foreignNames = disk.listFiles(DIRECTORY);
         HistoryFixture run = archiveOwnHistory();
-        for (String name : disk.listFiles(DIRECTORY)) {
-            if (!foreignNames.contains(name)) {
-                disk.delete(DIRECTORY + "/" + name);
-            }
-        }
+        removeFilesExcept(foreignNames);
 
         assertThat(run.readArchivedPage(1).getStatus()).isEqualTo(HistoryPage.Status.EXPIRED);
     }
@@ -61,6 +57,40 @@ class ForeignArchiveTest {
 
         assertThat(run.readArchivedEvents())
                 .isEqualTo(EVENTS.subList(0, (int) run.log.getStartPosition().index()));
+    }
+
+    @Test
+    void copiedFilesAreServedAfterTheOwnFilesWereRemoved() throws IOException {
+        HistoryFixture peer = new HistoryFixture(disk, 0);
+        peer.appendAndSync(EVENT_COUNT);
+        archiveAndDelete(peer);
+
+        assertThat(skipEventsAndRemoveOwnFiles(53, 1000).readArchivedEvents()).isEqualTo(EVENTS.subList(0, 1000));
+    }
+
+    @Test
+    void pageEndsAtTheLastVerifiedEventOfABlock() throws IOException {
+        archiveOtherHistory(53);
+
+        assertThat(HistoryFixture.restartAfter(disk, 53).readArchivedEvents()).isEqualTo(EVENTS.subList(0, 53));
+    }
+
+    private HistoryFixture skipEventsAndRemoveOwnFiles(int lastIndex, int startIndex) throws IOException {
+        List<String> peerNames = disk.listFiles(DIRECTORY);
+        HistoryFixture run = new HistoryFixture(disk, 0);
+        run.appendThrough(lastIndex);
+        run.log.skipTo(HistoryFixture.getPosition(startIndex));
+        run.executor.runPendingTasks();
+        removeFilesExcept(peerNames);
+        return run;
+    }
+
+    private void removeFilesExcept(List<String> keptNames) throws IOException {
+        for (String name : disk.listFiles(DIRECTORY)) {
+            if (!keptNames.contains(name)) {
+                disk.delete(DIRECTORY + "/" + name);
+            }
+        }
     }
 
     private HistoryFixture archiveOwnHistory() throws IOException {
