@@ -27,6 +27,12 @@ final class OriginSubscription {
     /** Exceeds the time in which a restart repairs a lost page. */
     private static final long SLOW_SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The time in which the relay must shorten a backlog. */
+    private static final long RELAY_TRIAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A faster relay that has caused a backlog is avoided for this long, because each new attempt causes another. */
+    private static final long PREFERENCE_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private static final int MAX_BACKOFF_SHIFT = 2;
     private static final int MAX_WINDOW_GROWTH = 16;
     private static final int QUEUE_BYTES_PER_EVENT = 64;
@@ -53,6 +59,12 @@ final class OriginSubscription {
 
     /** When {@link #isDirectSlow} last seemed right. */
     private long sourceConfirmedNanos;
+
+    /** When the relay must have brought the backlog below {@link #trialBacklogEvents}. */
+    private long trialEndNanos;
+
+    private long trialBacklogEvents;
+    private long preferenceSuspendedUntilNanos = Long.MIN_VALUE;
 
     OriginSubscription(Shard shard, SiteLinkPair links, int origin) {
         this.shard = shard;
@@ -107,6 +119,7 @@ final class OriginSubscription {
             backoffShift = 0;
             progressNanos = nowNanos;
         }
+        checkRelayThroughput(nowNanos);
         compareSources(hasProgressed, nowNanos);
         SiteLink bestSource = chooseSource(hasProgressed, nowNanos);
         boolean isNewSource = bestSource.getSite() != source.getSite();
@@ -176,10 +189,34 @@ final class OriginSubscription {
         boolean isDirectUnusable = isOriginRetired
                 || (isDirectStalled && isRelayAhead)
                 || isDirectSlow
-                || (origin == direct.getSite() && direct.getRelayPreference().isRelayPreferred())
+                || isRelayFaster(direct, nowNanos)
                 || direct.isTimedOut(nowNanos)
                 || direct.isRetired(engine);
         return isDirectUnusable && relay.isConnected(engine, nowNanos) ? relay : direct;
+    }
+
+    private boolean isRelayFaster(SiteLink direct, long nowNanos) {
+        return origin == direct.getSite()
+                && direct.getRelayPreference().isRelayPreferred()
+                && nowNanos >= preferenceSuspendedUntilNanos
+                && !isBehind(direct.getView(origin).log());
+    }
+
+    /** Returns the log to the direct link if the relay cannot keep up. Its round trip stays short however saturated its route is. */
+    private void checkRelayThroughput(long nowNanos) {
+        SiteLink direct = links.getLink(origin);
+        LogProgress originCopy = direct.getView(origin).log();
+        if (source.getSite() != direct.getSite()
+                && direct.getRelayPreference().isRelayPreferred()
+                && isBehind(originCopy)) {
+            preferenceSuspendedUntilNanos = nowNanos + PREFERENCE_SUSPENSION_NANOS;
+        }
+        if (!isDirectSlow || nowNanos >= trialEndNanos) {
+            long backlogEvents = originCopy.committedIndex() - queue.getReceivedIndex();
+            isDirectSlow &= backlogEvents < trialBacklogEvents;
+            trialBacklogEvents = backlogEvents;
+            trialEndNanos = nowNanos + RELAY_TRIAL_NANOS;
+        }
     }
 
     /**
