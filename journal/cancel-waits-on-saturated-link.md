@@ -26,5 +26,7 @@ It now sends a burst over a link of limited bandwidth, and allows the cancel 3 s
 
 **Cost.** One more open connection for each pair of shard loops of different sites. A lost batch beyond the bound is repaired one round trip later. The protocol is unchanged.
 
-**Open.** With prompt heartbeats, `status` shows the lag of a saturated link but no longer names it as a problem. Reporting the age of the oldest
-unacknowledged batch as the round trip raised no warning in a test, for a reason that was not traced. `SaturatedLinkTest.statusNamesASaturatedLink` is expected to fail.
+**A second regression.** With prompt heartbeats, `status` showed the lag of a saturated link but no longer named it as a problem. Reporting the age of
+the oldest unacknowledged batch as the round trip raised no warning in a test. Nor did timing the receipt of sent events alone, because the receiver
+soon moves the log to the third site. `DeliveryMonitor` times that receipt, and keeps its verdict until the receiver has caught up. The sending node
+names the problem. `SaturatedLinkTest.statusNamesASaturatedLink` shows it.

@@ -69,6 +69,7 @@ class SiteLinkReportTest {
                 0,
                 0,
                 List.of(cutoffIndexes),
+                false,
                 false);
     }
 }

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * set back, because they then advance by 1 ns per event.
  */
 final class ImportLag {
-    private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long MAX_LAG_SECONDS = 1;
+    static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(MAX_LAG_SECONDS);
 
     private long sampledIndex;
     private long sampleNanos;

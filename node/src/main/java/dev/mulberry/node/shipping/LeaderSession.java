@@ -278,7 +278,8 @@ final class LeaderSession {
                                         peer.link.getView(localSite).log().committedIndex())),
                 engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
                 cutoffIndexes,
-                isImportBlocked());
+                isImportBlocked(),
+                peer.exporter.isDeliveryDelayed());
     }
 
     /** Another site takes a heartbeat that is not silent as proof that the log holds every accepted cancel. */

@@ -35,6 +35,7 @@ final class OutboundStream {
     private final int maxBatchBytes;
     private final int maxPageBytes;
     private final LiveWindow liveWindow;
+    private final DeliveryMonitor delivery = new DeliveryMonitor();
     private final HistoryEvent event = new HistoryEvent();
     private final LongAdder historyReadCounter;
     private final LongAdder failedReadCounter;
@@ -71,6 +72,7 @@ final class OutboundStream {
 
     void applyRequest(LogProgress request, boolean isNewSession) {
         liveWindow.acknowledgeBatches(request.receivedIndex());
+        delivery.recordRequest(request, isNewSession, link.isBehind(shard.getEngine(), origin), getNowNanos());
         long firstMissingIndex = Math.max(1, request.receivedIndex() + 1);
         boolean isRestart = isNewSession || request.streamId() != streamId;
         if (isNewSession) {
@@ -97,6 +99,10 @@ final class OutboundStream {
     /** Returns whether the other site waits for an event that is neither in the history nor in the archive. */
     boolean isArchiveMissing() {
         return missingIndex == nextIndex;
+    }
+
+    boolean isDeliveryDelayed() {
+        return delivery.isDelayed();
     }
 
     boolean hasSendableEvents() {
@@ -182,6 +188,7 @@ final class OutboundStream {
             liveWindow.addBatch(nextIndex, nextIndex + sentCount - 1, sender.getBatchBytes(), nowNanos);
         }
         nextIndex += sentCount;
+        delivery.recordSend(nextIndex - 1);
         if (isBulk) {
             lastBulkIndex = Math.max(lastBulkIndex, nextIndex - 1);
         }

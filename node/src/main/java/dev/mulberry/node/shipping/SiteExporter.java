@@ -66,6 +66,10 @@ final class SiteExporter {
         return Arrays.stream(streamsByOrigin).anyMatch(OutboundStream::isArchiveMissing);
     }
 
+    boolean isDeliveryDelayed() {
+        return Arrays.stream(streamsByOrigin).anyMatch(OutboundStream::isDeliveryDelayed);
+    }
+
     void onEvent(int origin, Event event) {
         if (event.getType() == EventType.MASS_CANCELLED && isRequested(origin)) {
             hasCancel = true;

@@ -12,6 +12,7 @@ import java.util.List;
  * @param strandedQuantity the share and reserve of {@code site} while it is unreachable, otherwise 0
  * @param cutoffIndexes by incarnation, the last index of each closed log of {@code site}
  * @param importBlocked whether full or hung disks of the local site keep the shard from importing
+ * @param deliveryDelayed whether events that were sent to {@code site} queue on the link
  */
 public record SiteLinkStatus(
         int shardId,
@@ -25,7 +26,8 @@ public record SiteLinkStatus(
         long exportLagEvents,
         long strandedQuantity,
         List<Long> cutoffIndexes,
-        boolean importBlocked) {
+        boolean importBlocked,
+        boolean deliveryDelayed) {
 
     /** Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its cut-off. */
     public static boolean areLogsClosed(List<SiteLinkStatus> links, int shardCount, int site, int incarnation) {

@@ -8,14 +8,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 
 /** The link statuses of the shards that a node leads. Shard loops publish them, and any thread may read. */
 public final class SiteLinkTable {
     /** The name under which a node's status lists {@link #getStatuses}. */
     public static final String STATUS_SECTION = "site_links";
-
-    private static final long MAX_ROUND_TRIP_SECONDS = 1;
 
     private final Map<Integer, List<SiteLinkStatus>> statusesByShard = new ConcurrentSkipListMap<>();
 
@@ -43,11 +40,16 @@ public final class SiteLinkTable {
     }
 
     private static Optional<String> describeSlowLink(SiteLinkStatus status, String site) {
-        return status.route() == SiteLinkStatus.Route.DIRECT
-                        && status.roundTripNanos() > TimeUnit.SECONDS.toNanos(MAX_ROUND_TRIP_SECONDS)
-                ? Optional.of("have a round trip of over " + MAX_ROUND_TRIP_SECONDS + " s to site " + site
-                        + ", which delays cancels and confirmations. Check the link's bandwidth.")
-                : Optional.empty();
+        boolean hasLongRoundTrip = status.roundTripNanos() > ImportLag.MAX_LAG_NANOS;
+        if (status.route() != SiteLinkStatus.Route.DIRECT || !(hasLongRoundTrip || status.deliveryDelayed())) {
+            return Optional.empty();
+        }
+        String symptom = hasLongRoundTrip
+                ? "have a round trip of over %s s to site %s, which delays cancels and confirmations."
+                        .formatted(ImportLag.MAX_LAG_SECONDS, site)
+                : "take over %s s to deliver events to site %s, which delays quota transfers and final cancels."
+                        .formatted(ImportLag.MAX_LAG_SECONDS, site);
+        return Optional.of(symptom + " Check the link's bandwidth.");
     }
 
     private static Optional<String> describeProblem(SiteLinkStatus status) {

@@ -125,6 +125,10 @@ final class FakeNetwork implements Transport {
         limitedLinks.put(3 * fromSite + toSite, new LimitedLink(bytesPerSecond));
     }
 
+    void removeBandwidthLimit(int fromSite, int toSite) {
+        limitedLinks.remove(3 * fromSite + toSite).connections.forEach(messages::addAll);
+    }
+
     void dropHeartbeats(int fromSite, int toSite) {
         dropsHeartbeats[fromSite][toSite] = true;
     }

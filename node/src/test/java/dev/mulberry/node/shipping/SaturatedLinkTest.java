@@ -6,10 +6,11 @@ import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.runtime.Address;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a fills orders faster than a link of 1 Mbit/s can carry their events. No link has been cut. */
 class SaturatedLinkTest {
@@ -37,13 +38,45 @@ class SaturatedLinkTest {
     }
 
     @Test
-    @ExpectedToFail("the warning depends on the round trip of heartbeats, which overtake the queued events")
     void statusNamesASaturatedLink() {
         limitLinksToB();
 
         runLoad(6_000);
 
         assertThat(sites.getShard(A).statusTable.listProblems()).isNotEmpty();
+    }
+
+    @Test
+    void statusNamesASaturatedLinkUntilItsBacklogEnds() {
+        limitLinksToB();
+        runLoad(3_000);
+
+        for (int step = 0; step < 100; step++) {
+            runLoad(200);
+            assertThat(listProblems())
+                    .as("step %d", step)
+                    .isNotEmpty()
+                    .allMatch(problem -> problem.matches(".* site b.* bandwidth."));
+        }
+        sites.network.removeBandwidthLimit(A, B);
+        sites.network.removeBandwidthLimit(C, B);
+        sites.waitUntilConverged();
+        sites.advanceMillis(3_000);
+
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void logLeavesASaturatedRelayAfterTheDirectLinkIsRepaired() {
+        sites.network.limitBandwidth(A, B, LINK_BYTES_PER_SECOND);
+        sites.network.limitBandwidth(C, B, 3 * LINK_BYTES_PER_SECOND);
+        runLoad(5_000);
+
+        sites.network.removeBandwidthLimit(A, B);
+        runLoad(25_000);
+
+        assertThat(sites.getEngine(A).getLastIndex(A) - sites.getEngine(B).getLastIndex(A))
+                .isLessThan(1_000 * ORDERS_PER_MILLISECOND);
     }
 
     @Test
@@ -83,6 +116,12 @@ class SaturatedLinkTest {
         runLoad(1_000);
 
         assertThat(bulkMessageCount.sum()).isZero();
+    }
+
+    private List<String> listProblems() {
+        return Stream.of(A, B, C)
+                .flatMap(site -> sites.getShard(site).statusTable.listProblems().stream())
+                .toList();
     }
 
     private void limitLinksToB() {
