@@ -27,3 +27,7 @@ the outage above. It needs an application that sends one id to two sites, which 
 **Partial fix.** A process now knows which posting ids it may have sent to two sites (`PostingSites`), and searches the whole history only for those. That covers a resend after `moveToSite`, or through a second session
 (`TargetResolverTest.aPostingThatThisProcessSentToBothSitesHasTheFillsOfBoth`). It costs a lock per posting. What stays open needs a copy from another process than the one that resolves it.
 Closing that needs an index of the history by request id, which no stored block has.
+
+**A regression of that fix.** An independent tester (a model) had one process post at two sites from two threads. Their ids interleaved, so each site's range covered the other's ids, and the full set of overlaps
+then stood for every id. After 500,000 fills a resolution took 1.5 to 5.8 s instead of 31 ms. Each site's last 65,536 ids are now kept exactly, and only older ones as a range (`PostingSitesTest`).
+That costs up to 2 MiB per account and site.
