@@ -90,6 +90,13 @@ So a gateway's `OVERLOADED` can still miss a first copy whose event is on its wa
 **Cost.** Such a refusal of an application's own id takes a round trip inside the site, and each feed batch has 8 more bytes. When the library itself refuses one for `maxPendingRequests`, it asks the shard,
 so the third fix's unknown outcomes can return there.
 
+## A regression: held refusals were overtaken
+
+An independent tester (a model) sent new counter ids at up to 30,000/s against a rate limit, without a fault. Up to 4,831 of 120,000 ended as unknown, against none before the sixth fix.
+The limit admits later ids while a refusal is held. After 64 of their answers the library took the refused id for a resend. And one of their events made the node leave it to the library's queries, which timed out.
+
+The library now decides at the submission whether an id may be a resend (`DelayedRefusalTest`). The node watches the feed for the held id itself (`HeldRefusalsTest`), at the cost of a lookup per event while it holds one.
+
 ## Open: a first copy that has yet to arrive
 
 A first copy that is still in a stalled process, node or network can run after the shard has said no. Until then this run equals one in which the id is new, at the client and at every node, so both get the same answer.

@@ -35,6 +35,7 @@ final class HeldRefusals {
         if (refusals.size() == MAX_COUNT) {
             sendOldest(/* feedIsCurrent= */ false);
         }
+        session.getStream(shardId).watchRequestId(requestId);
         refusals.add(new Refusal(session, requestId, rejection, batchSequence, expiryNanos));
     }
 
@@ -54,14 +55,13 @@ final class HeldRefusals {
     private void sendOldest(boolean feedIsCurrent) {
         Refusal refusal = refusals.remove();
         Session session = refusal.session();
+        EarlierCopy earlierCopy = session.getStream(shardId).unwatchRequestId(refusal.requestId());
         if (!session.isClosed()) {
             context.rejectRequest(
                     session,
                     refusal.requestId(),
                     refusal.rejection(),
-                    feedIsCurrent
-                            ? session.getStream(shardId).checkEarlierCopy(refusal.requestId())
-                            : EarlierCopy.UNKNOWN);
+                    feedIsCurrent ? earlierCopy : EarlierCopy.UNKNOWN);
         }
     }
 }

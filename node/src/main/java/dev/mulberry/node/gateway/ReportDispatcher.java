@@ -130,11 +130,10 @@ final class ReportDispatcher {
         }
     }
 
+    /** Records the highest id that the leader has of the account. */
     void recordRequestId(int accountId, long requestId) {
-        MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID);
-        for (Session session : subscribers.getSessions(accountId)) {
-            ReportStream stream = session.getStream(shardId);
-            stream.highestRequestId = Math.max(stream.highestRequestId, requestId);
+        for (Session session : getAccountSessions(accountId)) {
+            session.getStream(shardId).recordHighestRequestId(requestId);
         }
     }
 
@@ -144,6 +143,11 @@ final class ReportDispatcher {
         if (confirmations.removeLostFills(stream, origin, progress) || stream.delivered.get(origin) != position) {
             stream.session.sendLogClosed(shardId, origin, lastPosition);
         }
+    }
+
+    private Session[] getAccountSessions(int accountId) {
+        MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID);
+        return subscribers.getSessions(accountId);
     }
 
     private void completePage(ReportStream stream, Cursor next, boolean live) {
@@ -174,7 +178,9 @@ final class ReportDispatcher {
         if (event.getAccountId() == Event.NO_ID) {
             return;
         }
-        recordRequestId(event.getAccountId(), event.getRequestId());
+        for (Session session : getAccountSessions(event.getAccountId())) {
+            session.getStream(shardId).recordEventRequestId(event.getRequestId());
+        }
         dispatchToAccount(event.getAccountId(), origin, position, replayGroup);
         if (event.getPostingAccountId() != Event.NO_ID) {
             dispatchToAccount(event.getPostingAccountId(), origin, position, replayGroup);

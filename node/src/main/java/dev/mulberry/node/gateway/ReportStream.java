@@ -3,6 +3,8 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.EarlierCopy;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One session's progress through one shard's events. A loop holds one per session and shard, so it is plain data. */
 final class ReportStream {
@@ -26,7 +28,10 @@ final class ReportStream {
     long announcedEventCount;
 
     /** The account's highest request id in the shard. */
-    long highestRequestId;
+    private long highestRequestId;
+
+    /** The ids of the held refusals that the feed has not shown since, or null if no refusal has been held. */
+    private @Nullable TreeSet<Long> watchedRequestIds;
 
     /** Whether the current subscription keeps {@link #highestRequestId} up to date. It does so during a pause too. */
     boolean hasHighestRequestId;
@@ -36,6 +41,36 @@ final class ReportStream {
 
     ReportStream(Session session) {
         this.session = session;
+    }
+
+    /** Records that any id up to {@code requestId} may have run. */
+    void recordHighestRequestId(long requestId) {
+        highestRequestId = Math.max(highestRequestId, requestId);
+        if (watchedRequestIds != null) {
+            watchedRequestIds.headSet(requestId, /* inclusive= */ true).clear();
+        }
+    }
+
+    void recordEventRequestId(long requestId) {
+        highestRequestId = Math.max(highestRequestId, requestId);
+        if (watchedRequestIds != null && !watchedRequestIds.isEmpty()) {
+            watchedRequestIds.remove(requestId);
+        }
+    }
+
+    /** @param requestId an id for which {@link #checkEarlierCopy} returns {@code NONE} */
+    void watchRequestId(long requestId) {
+        if (watchedRequestIds == null) {
+            watchedRequestIds = new TreeSet<>();
+        }
+        watchedRequestIds.add(requestId);
+    }
+
+    /** Ends the watch of {@code requestId}, and returns what the feed has shown of it. Events with higher ids do not count. */
+    EarlierCopy unwatchRequestId(long requestId) {
+        return watchedRequestIds != null && watchedRequestIds.remove(requestId) && hasHighestRequestId
+                ? EarlierCopy.NONE
+                : EarlierCopy.NOT_CHECKED;
     }
 
     /** Returns what the events that this gateway has received show of an earlier copy of the request {@code requestId}. */
