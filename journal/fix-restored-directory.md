@@ -52,3 +52,16 @@ An independent tester (a model) found them.
 **Test.** `RestoredDirectoryTest.aResentReplaceAndAResendAtAnotherSiteAreUnknown`.
 
 **Cost.** A new or moved session's resends with unknown ids are refused while a site is cut off, unless the shard's frontier has passed the start. An idle shard logs one marker for the check.
+
+## A standby gateway, and a reprice
+
+An independent tester (a model) found both.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A session moved to a gateway that had run for over two minutes, and its resent order filled again | A new session's unrecorded period ended with the gateway's start | It ends with the session's first logon, which the frontier must pass too |
+| A quote's resent reprice overtook a long replay, and was sent to the venue again | The history search ignored `REPRICED` | It counts |
+
+**Tests.** `UnknownOrderCheckTest`. The test of the previous section passed without the fix for amends, because its session had also moved. `RestoredDirectoryTest.aResentReplaceIsUnknownAfterAnAmendThatTheDirectoryLacks` does not.
+
+**Cost.** The refusals of a new session now also apply at a gateway that has run for long.

@@ -272,7 +272,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         }
         state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
         if (state.messages().isNewSession()) {
-            state.restoreGuard().recordFirstLogon(context.startMillis());
+            state.restoreGuard().recordFirstLogon();
         }
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();

@@ -141,6 +141,38 @@ class RestoredDirectoryTest {
         }
     }
 
+    /** The session stays at its site, so only the amend can cause the refusal. The saved token is past it on the second connection. */
+    @Test
+    void aResentReplaceIsUnknownAfterAnAmendThatTheDirectoryLacks(@TempDir Path directory) throws Exception {
+        try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
+            String offer = "54=2|40=2|44=100|" + venue.addInstrument();
+            String account = venue.addAccount(AccountRole.DEALER);
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("D", "11=offer|38=10|" + offer);
+                dealer.expectMessage("150=0");
+            }
+            copyDirectory(directory.resolve("fix-" + ORIGINAL_GATEWAY), directory.resolve("fix-" + RESTORED_GATEWAY));
+            try (FixGateway gateway = venue.startGateway(ORIGINAL_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("G", "11=raise|41=offer|38=20|" + offer);
+                dealer.expectMessage("150=5");
+            }
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.expectMessage("150=5");
+                dealer.sendMessage("5", "58=done");
+                dealer.expectMessage("35=5");
+            }
+
+            try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
+                    FixClient dealer = logOnWithReset(venue, gateway, account)) {
+                dealer.sendRequest("G", "97=Y|11=raise|41=offer|38=20|" + offer);
+                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
+            }
+        }
+    }
+
     private static FixClient logOnWithReset(FixVenue venue, FixGateway gateway, String account) throws Exception {
         FixClient client = new FixClient(account, "")
                 .logOn(venue.openSocketToPort(gateway.getListenAddress().getPort()), PASSWORD_FIELD + "|141=Y");

@@ -63,16 +63,19 @@ public final class RestoreGuard {
         return properties.readNumber(LAST_UNREPEATABLE_REQUEST_ID, 0);
     }
 
-    /** Records that the directory lacked the session, which may have traded through a lost directory or since a backup. */
-    public void recordFirstLogon(long gatewayStartMillis) {
-        properties.writeNumber(UNRECORDED_UNTIL_MILLIS, gatewayStartMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
+    /** Records that the directory lacked the session, which may have traded until now through another gateway, at any site. */
+    public void recordFirstLogon() {
+        long logonMillis = System.currentTimeMillis();
+        properties.writeNumber(UNRECORDED_UNTIL_MILLIS, logonMillis + ReportCursor.CLOCK_MARGIN_MILLIS);
+        properties.writeNumber(SITE_CHANGE_MILLIS, logonMillis);
     }
 
-    /** A new session counts as moved, because its earlier site is unknown. */
+    /** A session without a stored site counts as moved. */
     public void recordSite(long gatewayStartMillis, int site) {
         if (properties.readNumber(SITE, -1) != site) {
             properties.writeNumber(SITE, site);
-            properties.writeNumber(SITE_CHANGE_MILLIS, gatewayStartMillis);
+            properties.writeNumber(
+                    SITE_CHANGE_MILLIS, Math.max(gatewayStartMillis, properties.readNumber(SITE_CHANGE_MILLIS, 0)));
         }
     }
 

@@ -33,7 +33,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnknownOrderCheck {
     private static final Set<String> ORDER_EVENT_TYPES = Set.of(
-            "POSTED", "ORDER_QUEUED", "ORDER_RESTING", "FILL", "AMEND_REQUESTED", "REDUCTION_STARTED", "AMENDED");
+            "POSTED",
+            "ORDER_QUEUED",
+            "ORDER_RESTING",
+            "FILL",
+            "AMEND_REQUESTED",
+            "REDUCTION_STARTED",
+            "AMENDED",
+            "REPRICED");
 
     private static final int FRONTIER_TIMEOUT_MILLIS = 2_000;
     private static final int FRONTIER_POLL_MILLIS = 100;
