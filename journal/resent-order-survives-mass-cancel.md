@@ -16,3 +16,10 @@ So did the report that an order was live, although a relayed mass cancel with an
 **Tests.** `WithdrawalTest` and `RelayedMassCancelTest.unansweredPostingThatItCoversIsCancelledInsteadOfResent`.
 
 **Cost.** An application with counter ids that sends a mass cancel within the request timeout of resuming has each live order of that session named, which delays the acceptance.
+
+## Two more ways to repeat
+
+An independent tester (a model) found that the first Java case still left about 25 postings live. They came from an earlier session of the same process, whose refusals had made their ids new again.
+`repeatMassCancel` named no resent order either. Now every order from before the session counts, and both kinds of repeat name it (`WithdrawalTest`). It costs a comparison per request.
+
+A repeat names only ids that are close to its own. A process with another id sequence would otherwise lose its new postings, which count as possible resends just after it resumes.

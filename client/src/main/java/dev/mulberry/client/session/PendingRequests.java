@@ -215,9 +215,10 @@ final class PendingRequests {
     void addRemoteRequests(PendingRequests source) {
         isRelay = true;
         uncertainRequests.addAll(source.uncertainRequests);
-        if (source.entriesById.values().stream()
-                .anyMatch(entry -> entry.mayBeResend && entry.request instanceof MassCancel)) {
-            uncertainRequests.addAll(source.resentRequests);
+        for (Entry entry : source.entriesById.values()) {
+            if (entry.mayBeResend && entry.request instanceof MassCancel) {
+                uncertainRequests.addAll(source.resentRequests.selectEarlierRequests(entry.request));
+            }
         }
         source.entriesById.values().forEach(entry -> uncertainRequests.addRequest(entry.request));
         uncertainRequests.onSiteChanged();
@@ -306,7 +307,9 @@ final class PendingRequests {
         entry.uncertain = existing != null;
         entry.hasNewId = unsentIds.removeId(request.requestId());
         entry.mayBeResend = !entry.hasNewId && resendDetector.mayHaveRun(request.requestId(), nowNanos);
-        if (entry.mayBeResend) {
+        // A refusal in an earlier session of this process makes an id new again.
+        if (entry.mayBeResend
+                || (entry.hasNewId && resendDetector.mayBeFromEarlierSession(request.requestId(), nowNanos))) {
             resentRequests.addOvertakenRequest(request);
         }
         sendEntry(entry, writer);
@@ -319,7 +322,7 @@ final class PendingRequests {
                 request,
                 unsentIds.containsId(request.requestId()),
                 EarlierCopy.NOT_CHECKED,
-                submissionNanos,
+                resendDetector.mayHaveRun(request.requestId(), submissionNanos),
                 reason,
                 detail);
     }
@@ -394,6 +397,7 @@ final class PendingRequests {
         acceptedMassCancels.addMassCancel(massCancel, ageNanos);
         Entry entry = Entry.ofAcceptedCancel(massCancel);
         if (acceptedMassCancels.isLatest(massCancel) && !entriesById.containsKey(massCancel.requestId())) {
+            entry.mayBeResend = true;
             entry.relayedAgeMillis = acceptedMassCancels.createAgeSource(
                     TimeUnit.MILLISECONDS.toNanos(acceptedMassCancels.getAgeMillis(massCancel)));
             putEntry(entry);
@@ -747,7 +751,7 @@ final class PendingRequests {
             heldEntries.forEach(held -> uncertainRequests.addRequest(held.request));
             uncertainRequests.writeWithdrawals(entry.request, writer);
             if (entry.mayBeResend) {
-                resentRequests.writeWithdrawals(entry.request, writer);
+                resentRequests.selectEarlierRequests(massCancel).writeWithdrawals(entry.request, writer);
             }
         } else if (entry.request instanceof Post) {
             postingSites.recordPosting(entry.request.requestId(), site);
@@ -775,8 +779,7 @@ final class PendingRequests {
             if (entry.hasNewId && !sentByOtherSession) {
                 unsentIds.addId(entry.request.requestId());
             }
-            refusals.rejectCopy(
-                    entry.request, entry.hasNewId, entry.earlierCopy, getSubmissionNanos(entry), reason, detail);
+            refusals.rejectCopy(entry.request, entry.hasNewId, entry.earlierCopy, entry.mayBeResend, reason, detail);
         }
     }
 

@@ -33,12 +33,13 @@ final class RefusalReporter {
     /**
      * @param hasNewId whether this process generated the id, and has sent no other copy that can run
      * @param earlierCopy what the node knows of an earlier copy. Its {@code UNKNOWN} is final, because a query would deepen an overload
+     * @param mayBeResend the result of the {@link ResendDetector} at the submission. The answers of later requests can overtake a refusal
      */
     void rejectCopy(
             Request request,
             boolean hasNewId,
             EarlierCopy earlierCopy,
-            long submissionNanos,
+            boolean mayBeResend,
             Reason reason,
             String detail) {
         if (hasNewId || isDefinite(reason)) {
@@ -52,10 +53,9 @@ final class RefusalReporter {
                 listener.onRejected(request, reason, detail);
             }
         };
-        boolean mayBeResend =
-                earlierCopy == EarlierCopy.UNKNOWN || resendDetector.mayHaveRun(request.requestId(), submissionNanos);
-        if (mayBeResend || earlierCopy == EarlierCopy.NONE || !canVerify) {
-            callback.onVerified(mayBeResend);
+        boolean isUnknown = mayBeResend || earlierCopy == EarlierCopy.UNKNOWN;
+        if (isUnknown || earlierCopy == EarlierCopy.NONE || !canVerify) {
+            callback.onVerified(isUnknown);
         } else {
             verifier.verifyRefusal(request, reason, callback);
         }

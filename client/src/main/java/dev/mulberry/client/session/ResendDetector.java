@@ -55,7 +55,7 @@ final class ResendDetector {
     }
 
     /** An id from the clock tells its own age. Others do not, but a restarted application resends right after it resumes. */
-    private boolean mayBeFromEarlierSession(long requestId, long submissionNanos) {
+    boolean mayBeFromEarlierSession(long requestId, long submissionNanos) {
         boolean isClockId = startClockId > 0 && Math.abs(requestId - startClockId) < MAX_CLOCK_ID_AGE_MICROS;
         return isClockId ? requestId <= startClockId : submissionNanos < recoveryEndNanos;
     }

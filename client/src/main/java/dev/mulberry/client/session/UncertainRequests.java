@@ -7,6 +7,7 @@ import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestIdOrder;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -94,6 +95,17 @@ final class UncertainRequests {
                 && (cancelled ? target.getInstrumentId() == report.instrumentId() : target.isSettledBy(report))) {
             targetsById.remove(target.request().requestId());
         }
+    }
+
+    /** Returns the targets whose ids show that they precede {@code massCancel}, which may be from another process's id sequence. */
+    UncertainRequests selectEarlierRequests(Request massCancel) {
+        UncertainRequests selected = new UncertainRequests(maxCount);
+        targetsById.headMap(massCancel.requestId()).forEach((requestId, target) -> {
+            if (RequestIdOrder.isEarlier(requestId, massCancel.requestId())) {
+                selected.targetsById.put(requestId, target);
+            }
+        });
+        return selected;
     }
 
     void addAll(UncertainRequests source) {

@@ -59,6 +59,46 @@ class WithdrawalTest extends SessionFixture {
     }
 
     @Test
+    void aMassCancelThatIsRepeatedWithItsAgeNamesTheResentOrdersThatAreLive() {
+        restartAndResendOrders();
+
+        advanceMillis(1);
+        core.repeatMassCancel(MassCancel.ofAllInstruments(START_CLOCK_ID - 1), /* ageNanos= */ 2_000_000_000L);
+        advanceMillis(1);
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(START_CLOCK_ID - 4, START_CLOCK_ID - 2);
+    }
+
+    /** An earlier session of this process had the order refused, which made its id unsent again. */
+    @Test
+    void aResentMassCancelNamesARetriedOrderOfThisProcess() {
+        UnsentIds unsentIds = new UnsentIds();
+        unsentIds.addId(START_CLOCK_ID - 2);
+        startSession(OPTIONS);
+        core.setStartClockId(START_CLOCK_ID);
+        core.setUnsentIds(unsentIds);
+        sendOrder(START_CLOCK_ID - 2);
+
+        sendRequest(MassCancel.ofAllInstruments(START_CLOCK_ID - 1));
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(START_CLOCK_ID - 2);
+    }
+
+    /** Such an order may follow the first copy of the mass cancel. */
+    @Test
+    void aResentMassCancelNamesNoOrderOfAnotherIdSequence() {
+        startSession(OPTIONS);
+        core.setStartClockId(START_CLOCK_ID);
+        sendOrder(1);
+        reportResting(1, 1);
+        sendOrder(1);
+
+        sendRequest(MassCancel.ofAllInstruments(START_CLOCK_ID - 1));
+
+        assertThat(site.getActive().withdrawnIds).isEmpty();
+    }
+
+    @Test
     void aNewMassCancelNamesNoResentOrder() {
         restartAndResendOrders();
 
