@@ -12,7 +12,7 @@ has crossed the slow link. `ForecastPolicy.onGrant` also spaces the transfers to
 
 **Fix.** A heartbeat carries its sender's round trip to the third site. `RelayPreference` fetches a log through that site while the direct round
 trip exceeds 1.5 times the other route's plus 50 ms. The engine is told the round trip of the route in use, so its rules need no change. The choice
-is held for 5 s, because a congested link is fast again as soon as the log leaves it. The first version kept that hold even when the relay had become the slower route.
+is held for [up to 5 s](relay-outlasts-link-delay.md), because a congested link is fast again as soon as the log leaves it. The first version kept that hold even when the relay had become the slower route.
 
 A log never moves to a site that requests it from this one. Waiting until the third site is seen to be ahead would need no new field, but
 on an idle shard that evidence comes too late for the first orders.

@@ -11,10 +11,15 @@ final class RelayPreference {
     /** With a factor of 1.5, this exceeds what a commit at the third site adds. */
     private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A congested link is fast again as soon as the log has left it, so the log does not return at once. */
-    private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Short, because the default quota wait has no room for a second request over the relay. */
+    private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A congested link is fast again as soon as the log has left it, so the hold doubles if the link is slow within this time of a return. */
+    private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private long holdNanos = MIN_HOLD_NANOS;
     private long holdUntilNanos = Long.MIN_VALUE;
+    private long backoffResetNanos = Long.MIN_VALUE;
 
     /** The direct round trip when the hold was last renewed. */
     private long slowRoundTripNanos;
@@ -30,8 +35,13 @@ final class RelayPreference {
         // Two sites that requested the log from each other would both get nothing.
         if (relayRoundTripNanos == 0 || isRelayWorse || relayView.log().limitIndex() > 0 || !relayView.reachable()) {
             holdUntilNanos = Long.MIN_VALUE;
+            backoffResetNanos = Long.MIN_VALUE;
         } else if (direct.getRoundTripNanos() > relayRoundTripNanos * 3 / 2 + MARGIN_NANOS) {
-            holdUntilNanos = nowNanos + HOLD_NANOS;
+            if (!isRelayPreferred) {
+                holdNanos = nowNanos < backoffResetNanos ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
+            }
+            holdUntilNanos = nowNanos + holdNanos;
+            backoffResetNanos = holdUntilNanos + MAX_HOLD_NANOS;
             slowRoundTripNanos = direct.getRoundTripNanos();
         }
         isRelayPreferred = nowNanos < holdUntilNanos;

@@ -34,6 +34,29 @@ class RelayPreferenceTest {
     }
 
     @Test
+    void logReturnsWithinOneSecondOfTheRepair() {
+        sites.network.setDelay(A, C, FakeNetwork.DEFAULT_DELAY_MILLIS);
+        sites.advanceMillis(1_000);
+
+        assertThat(measureImportMillis(C)).isLessThan(50);
+    }
+
+    @Test
+    void logStaysOffALinkThatIsSlowWheneverItReturns() {
+        int holdMillis = 0;
+        for (int returnCount = 0; returnCount < 7; returnCount++) {
+            holdMillis = measureReturnMillis();
+            delayLink();
+        }
+        assertThat(holdMillis).isBetween(5_000, 6_000);
+
+        measureReturnMillis();
+        sites.advanceMillis(6_000);
+        delayLink();
+        assertThat(measureReturnMillis()).isLessThan(1_000);
+    }
+
+    @Test
     void routesFollowTheDelayToTheOtherLink() {
         sites.network.setDelay(A, B, 2 * SLOW_DELAY_MILLIS);
         sites.network.setDelay(A, C, FakeNetwork.DEFAULT_DELAY_MILLIS);
@@ -49,6 +72,18 @@ class RelayPreferenceTest {
         sites.advanceMillis(2_000);
 
         assertThat(measureImportMillis(C)).isLessThan(SLOW_DELAY_MILLIS + 20);
+    }
+
+    /** Repairs the link, and returns the time until c uses it. */
+    private int measureReturnMillis() {
+        sites.network.setDelay(A, C, FakeNetwork.DEFAULT_DELAY_MILLIS);
+        int elapsedMillis = 0;
+        int importMillis = measureImportMillis(C);
+        while (importMillis >= 50 && elapsedMillis < 10_000) {
+            elapsedMillis += importMillis + 1;
+            importMillis = measureImportMillis(C);
+        }
+        return elapsedMillis;
     }
 
     private int measureImportMillis(int site) {
