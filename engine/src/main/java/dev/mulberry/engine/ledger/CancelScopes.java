@@ -107,6 +107,11 @@ public final class CancelScopes extends RequestRows {
         return findRecent(scope, requestId) != NOT_RECENT;
     }
 
+    /** Returns whether {@code requestId} is a merged mass cancel of which another site's copy may still be imported. */
+    public boolean hasMergedId(int scope, long requestId) {
+        return scope != NO_ROW && merged.containsId(scope, requestId);
+    }
+
     /** Returns whether only other sites have accepted the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
     public boolean isRemoteAndAcceptedAfter(int scope, long requestId, long timestamp) {
         int slot = findRecent(scope, requestId);

@@ -14,7 +14,8 @@ import dev.mulberry.engine.state.Table;
 
 /**
  * The mass cancels that {@link CancelScopes} has merged while some site may lack them. A merged slot cannot tell that a site has applied each
- * of its mass cancels through another copy, and would then cover that site's next postings.
+ * of its mass cancels through another copy, and would then cover that site's next postings. A row lasts until every site has acknowledged
+ * a copy, which follows any copy of its own, so that no imported copy is taken for a new mass cancel.
  *
  * <p>The rows of a scope form a list. A mass cancel that has ceased to cover a site's log never covers it again, so each site has a cursor
  * that only advances.
@@ -79,7 +80,7 @@ final class MergedMassCancels {
                 scopeTable.set(scope, untrackedLimitColumns + site, Math.max(1, mergedLimit));
             }
         }
-        if (mayCoverLoggingSite(row)) {
+        if (awaitsAcknowledgement(row)) {
             linkRow(scope, row);
         } else {
             deleteRow(row);
@@ -87,6 +88,10 @@ final class MergedMassCancels {
         for (int count = 0; count < EVICTIONS_PER_INSERT && isOldestEvictable(); count++) {
             deleteRow((int) evictionQueue.removeHead());
         }
+    }
+
+    boolean containsId(int scope, long requestId) {
+        return rows.findRow(scopes.getFirstKey(scope), requestId) != NO_ROW;
     }
 
     /** Records that the last event of {@code origin} is a copy of the mass cancel {@code requestId}. */
@@ -147,12 +152,12 @@ final class MergedMassCancels {
 
     private boolean isOldestEvictable() {
         return rows.getCount() > capacity
-                || (rows.getCount() > 0 && !mayCoverLoggingSite(evictionQueue.getInt(evictionQueue.getHead(), 0)));
+                || (rows.getCount() > 0 && !awaitsAcknowledgement(evictionQueue.getInt(evictionQueue.getHead(), 0)));
     }
 
-    private boolean mayCoverLoggingSite(int row) {
+    private boolean awaitsAcknowledgement(int row) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (Sites.contains(membership.getLoggingSites(), site) && mayCoverSite(row, site)) {
+            if (Sites.contains(membership.getLoggingSites(), site) && !hasAcknowledged(row, site)) {
                 return true;
             }
         }
@@ -160,12 +165,16 @@ final class MergedMassCancels {
     }
 
     private boolean mayCoverSite(int row, int site) {
+        return !hasAcknowledged(row, site) && logs.getLastTimestamp(site) <= table.get(row, LIMIT);
+    }
+
+    private boolean hasAcknowledged(int row, int site) {
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             long copyIndex = table.get(row, COPY_INDEXES + origin);
             if (copyIndex > 0 && logs.getImportedIndex(site, origin) >= copyIndex) {
-                return false;
+                return true;
             }
         }
-        return logs.getLastTimestamp(site) <= table.get(row, LIMIT);
+        return false;
     }
 }

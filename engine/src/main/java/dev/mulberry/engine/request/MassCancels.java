@@ -220,7 +220,9 @@ public final class MassCancels {
 
     /** The scope's own ids outlast any number of mass cancels of other accounts. */
     private boolean isApplied(int accountId, long requestId, int instrumentId) {
-        return scopes.hasRecentId(scopes.findScope(accountId, instrumentId), requestId)
+        int scope = scopes.findScope(accountId, instrumentId);
+        return scopes.hasRecentId(scope, requestId)
+                || scopes.hasMergedId(scope, requestId)
                 || ids.containsId(accountId, requestId, instrumentId);
     }
 
