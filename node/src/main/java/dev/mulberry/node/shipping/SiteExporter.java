@@ -49,6 +49,10 @@ final class SiteExporter {
                     lagsByOrigin[origin].checkOverdue(request.committedIndex(), engine.getLastIndex(origin), nowNanos);
             isReceiverBehind |= request.limitIndex() > 0 && (isOverdue || link.isBehind(engine, origin));
         }
+        if (isNewSession) {
+            // Starts a new scan, because the previous leader may have lost the cancels that it was sent.
+            cancelForwarder.setActive(false);
+        }
         cancelForwarder.setActive(isReceiverBehind);
         if (link.isRetired(engine)) {
             suspendSending();

@@ -151,6 +151,23 @@ class EarlyCancelTest {
         assertThat(sites.isFillable(C, unknownOrderId)).isTrue();
     }
 
+    @Test
+    void cancelThatWasSentToAFailedLeaderIsSentToItsSuccessorAtOnce() {
+        long offerId = sites.postOffer(A, 900);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ofMinutes(5));
+        sites.runLoad(100, 1);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ZERO);
+        sites.sendBuyOrder(A, 1);
+        sites.advanceMillis(1500);
+
+        sites.getShard(B).failOver();
+        sites.cancelOffer(A, offerId);
+
+        assertThat(sites.waitUntil(() -> !sites.isFillable(B, offerId))).isLessThan(1000);
+    }
+
     /** Heals a cut of site c, and returns the last index of site a before its tombstone and its mass cancel. */
     private long cancelAllBehindABacklog() {
         sites.postOffer(A, 900_000_000);
