@@ -55,3 +55,14 @@ that verdict, until the id is evicted. That was not built: it needs the same wai
 
 **Why the venue cannot assign unique ids.** `nextRequestId` returns at once, also without a connection, and its ids read as microseconds, so there are only a few residues. A process that is cut off looks like one that has exited.
 If its residue is never assigned again, 64 runs of the command line lock the account out. If it is, two processes hold it.
+
+## Attempt: a logged sender tag
+
+`NewRequestId` got a random tag of the process, which rules version 5 logged and the request table kept in a column of its own. Inside the argument hash it would refuse the resend of a stored request, which has no tag.
+Any leader refused an equal request with another tag. The library announced every copy until `RequestStarted`, and kept the reports that arrived meanwhile.
+
+Tests of a lost connection, a leader change and an unannounced request passed, and failed without it. Seeds 44, 172 and 232 of 300 failed at first: the library merged a resend with a copy
+whose report the listener already had, and never answered it. With that corrected, all 300 passed. It is not merged, because the simulator's tests had not finished in the time available.
+
+It makes a request unknown if no leader answers its resend before its eviction or timeout. It also leaves three cases: a site on 0.5.0, a listener that matches reports by id,
+and a process that restarts and resends, which sends the same bytes whether its own first copy ran or another's.
