@@ -13,6 +13,9 @@
 
 **A wrong guess.** The first scenario passed without the fix: with the simulator's small log, the restart itself made a checkpoint due.
 
+**A regression of the fix.** Another independent tester (a model) left 512 KiB free on each volume. The new snapshot did not fit, so every node
+exited within 30 s and at each start, although it could still log cancels. That snapshot now needs 128 MiB, an eighth of the reserve.
+
 **Tests.** `FullDiskRestartScenarioTest`, `MembershipRepairTest.onlyANewNodeAwaitsMovesThatAFullDiskBlocks`.
 
 **Cost.** One snapshot per shard every 30 s on a nearly full disk, if a period is set.

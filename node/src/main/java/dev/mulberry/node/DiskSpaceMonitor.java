@@ -17,6 +17,9 @@ final class DiskSpaceMonitor implements PeriodicService {
     /** Imports make cancels final, so they may use half of the reserve. */
     private static final int MIN_IMPORT_BYTES = RESERVED_BYTES / 2;
 
+    /** Below this, a snapshot may not fit, and a failed write ends the node. */
+    private static final int MIN_OPTIONAL_SNAPSHOT_BYTES = RESERVED_BYTES / 8;
+
     private static final String PAUSE_PROBLEM =
             "its disk has no space for the other sites' events, so the shards that it leads import none. Free or add space.";
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpaceMonitor.class);
@@ -52,6 +55,7 @@ final class DiskSpaceMonitor implements PeriodicService {
             LOGGER.warn("This node has {} bytes left: {}", usableBytes, PAUSE_PROBLEM);
         }
         node.setImportPaused(importPaused);
+        node.setDiskReserveExhausted(usableBytes < node.getSettings().scaleSize(MIN_OPTIONAL_SNAPSHOT_BYTES, 1));
         node.setDiskNearlyFull(usableBytes < node.getSettings().scaleSize(RESERVED_BYTES, 1));
         nextCheckNanos = loop.getTimeSource().getMonotonicNanos() + CHECK_INTERVAL_NANOS;
     }

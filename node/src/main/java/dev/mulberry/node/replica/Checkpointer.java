@@ -96,7 +96,9 @@ final class Checkpointer {
 
     /** Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due. */
     private Optional<Replica> findReplicaToArchive(long nowNanos) {
-        if (!node.isDiskNearlyFull() || node.getSettings().historyRetention().isZero()) {
+        if (!node.isDiskNearlyFull()
+                || node.isDiskReserveExhausted()
+                || node.getSettings().historyRetention().isZero()) {
             return Optional.empty();
         }
         return replicas.stream()

@@ -39,6 +39,7 @@ public final class NodeContext {
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
     private volatile boolean importPaused;
+    private volatile boolean diskReserveExhausted;
     private final AtomicReferenceArray<DiskSpace> followerDiskSpaceByGroup =
             new AtomicReferenceArray<>(Collections.nCopies(Topology.CONTROL_GROUP + 1, DiskSpace.SUFFICIENT)
                     .toArray(DiskSpace[]::new));
@@ -194,6 +195,15 @@ public final class NodeContext {
 
     public void setDiskNearlyFull(boolean diskNearlyFull) {
         this.diskNearlyFull = diskNearlyFull;
+    }
+
+    /** Returns whether too little disk space is left for a snapshot that neither the log nor a peer needs. */
+    public boolean isDiskReserveExhausted() {
+        return diskReserveExhausted;
+    }
+
+    public void setDiskReserveExhausted(boolean diskReserveExhausted) {
+        this.diskReserveExhausted = diskReserveExhausted;
     }
 
     /** Returns whether so little disk space is left that the other sites' events must wait too. */

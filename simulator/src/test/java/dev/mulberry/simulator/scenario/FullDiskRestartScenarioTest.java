@@ -35,6 +35,26 @@ class FullDiskRestartScenarioTest extends Scenario {
     }
 
     @Test
+    void retentionTakesNoSnapshotWhileTheReserveIsAlmostExhausted() {
+        NodeSettings retentionSettings = createSettings(Duration.ofSeconds(1));
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeSettings(retentionSettings), 1, null));
+        postOffer(connectDealer("a"), 30_000);
+        runForMillis(2000);
+        SimulatedNode node = getNode("a3");
+        node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (64 << 10));
+
+        restartNode(node, retentionSettings);
+        runForMillis(2000);
+
+        assertThat(node.isRunning()).isTrue();
+        assertThat(getCounter("a3", "checkpoints")).isZero();
+
+        fillDisks();
+
+        assertThat(getCounter("a3", "checkpoints")).isPositive();
+    }
+
+    @Test
     void drainedLeaderHandsOverToANodeWhoseDiskIsAlsoNearlyFull() {
         startCluster();
         fillDisks();
