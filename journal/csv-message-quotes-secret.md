@@ -9,3 +9,7 @@
 **Tests.** `SkippedRowNoteTest`, `ReferenceFilesTest`.
 
 **Cost.** The note for the title of an accounts file gives only its line.
+
+**Still open.** Another independent tester (a model) omitted one field, and mistyped one separator. The secret then lies in the column of the role or of a limit,
+and `CsvRow` quotes it as an invalid value. Nothing is loaded. No fix was attempted; the errors of an accounts file could name only the line and the column.
+`ReferenceFilesTest.errorForARowWithAMissingFieldOmitsItsSecret` is expected to fail.
