@@ -123,6 +123,32 @@ class HeldPostingTest extends ThreeSiteFixture {
     }
 
     @Test
+    @ExpectedToFail("The first undecided scope blocks the others until its whole account is swept")
+    void continuousSweepOfAnotherAccountDoesNotPostponeTheDecision() {
+        int otherDealer = DEALER + 100;
+        for (int index = 1; index <= 20_000; index++) {
+            c.commit(c.commands.writePost(otherDealer, index, INSTRUMENT + 1, Side.SELL, PRICE, 90, 0, 0));
+        }
+        cancelAll(a, CANCEL_ID);
+        venue.advance(2000);
+        c.commit(c.commands.writePost(otherDealer, CANCEL_ID + 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 0));
+        c.commit(c.commands.writeMassCancel(otherDealer, CANCEL_ID, INSTRUMENT));
+        postAndCancelAll(CANCEL_ID + 1);
+        venue.setIsolated(a.site, false);
+        venue.setCut(a.site, b.site, true);
+        venue.setCut(a.site, c.site, true);
+        venue.advancePastTimeouts();
+
+        for (int index = 2; index < 100; index++) {
+            c.commit(c.commands.writeMassCancel(otherDealer, CANCEL_ID + index, INSTRUMENT + 2));
+            c.importFrom(a);
+        }
+
+        assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(2);
+        assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
+    }
+
+    @Test
     void postingWithAnEarlierIdIsCancelledAtOnce() {
         postAndCancelAll(CANCEL_ID - 1);
 

@@ -7,12 +7,15 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site b has applied a mass cancel of site a without logging a copy. */
 class UnloggedMassCancelTest extends ThreeSiteFixture {
@@ -125,6 +128,31 @@ class UnloggedMassCancelTest extends ThreeSiteFixture {
 
         assertThat(b.sumFills(REQUEST_ID)).isZero();
         assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("Only a logged copy identifies a repeat")
+    void repeatWithoutAnAgeSparesALaterOrder() {
+        sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
+        venue.advance(2000);
+        b.buy(REQUEST_ID, TimeInForce.DAY, 5);
+
+        b.commit(b.commands.writeMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS));
+        healSite(a);
+
+        assertThat(b.findEvents(EventType.ORDER_CANCELLED)).isEmpty();
+        assertThat(b.engine.getWaitingOrderCount()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("Only logged copies are sent ahead")
+    void massCancelIsSentAheadToTheThirdSite() {
+        sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
+        List<PendingMassCancel> massCancels = new ArrayList<>();
+
+        b.engine.scanPendingMassCancels(c.site, 0, 100, massCancels);
+
+        assertThat(massCancels).map(PendingMassCancel::requestId).containsExactly(CANCEL_ID);
     }
 
     private void sendMassCancelAhead(int accountId, long requestId, int instrumentId) {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
     /** A thousandth of the default heap. */
@@ -247,6 +248,23 @@ class MemoryGuardTest {
         assertThat(submitCommand(0, commands.writeWithdrawal(1, 1_000_000, 0, ++requestId, /* atAllSites= */ true)))
                 .isEqualTo(Verdict.ADMITTED);
         assertThat(submitCommand(0, writeCancel(++requestId))).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Each live posting admits two more cancels of unknown targets, which can then exceed twice the limit")
+    void cancelsOfUnknownTargetsLeaveRoomForPostingsAtANearlyFullNode() {
+        createEngines(3);
+        IntStream.range(0, ROW_LIMIT * 4 / 5).forEach(index -> submitCommand(0, writePost(2 + index % 8)));
+        IntStream.range(0, 20).forEach(_ -> submitCommand(0, writePost(1)));
+        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.ADMITTED);
+
+        countAdmitted(_ -> 0, index -> commands.writeCancel(10 + index % 7, ++requestId, 0, 1_000_000L + index));
+        for (int accountId : new int[] {17, 18}) {
+            countAdmitted(_ -> 0, index -> commands.writeCancel(accountId, ++requestId, 0, 1_000_000L + index));
+        }
+
+        assertThat(submitCommand(0, writePost(1))).as("post after the cancels").isEqualTo(Verdict.ADMITTED);
     }
 
     private void createEngines(int siteCount) {
