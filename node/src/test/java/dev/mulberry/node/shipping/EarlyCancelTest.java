@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlyCancelTest {
     private static final long RESTING_ORDER_ID = 999_999;
@@ -166,6 +167,34 @@ class EarlyCancelTest {
         sites.cancelOffer(A, offerId);
 
         assertThat(sites.waitUntil(() -> !sites.isFillable(B, offerId))).isLessThan(1000);
+    }
+
+    @Test
+    @ExpectedToFail("No mass cancel is sent ahead while the pending cancels are scanned again")
+    void massCancelIsSentAheadDuringARescan() {
+        sites.postOffer(A, 900);
+        setAllClockOffsets(Duration.ofMinutes(5));
+        sites.runLoad(100, 1);
+        sites.waitUntilConverged();
+        setAllClockOffsets(Duration.ZERO);
+        for (int index = 0; index < 60_000; index++) {
+            sites.cancelOffer(A, 1_000_000 + index);
+            if (index % 500 == 0) {
+                sites.advanceMillis(10);
+            }
+        }
+        sites.advanceMillis(2000);
+
+        for (int index = 0; index < 20; index++) {
+            long orderId = sites.placeRestingOrder(B);
+            sites.advanceMillis(20);
+            assertThat(sites.isFillable(B, orderId)).isTrue();
+            sites.sendMassCancel(A);
+            assertThat(sites.waitUntil(() -> !sites.isFillable(B, orderId)))
+                    .as("milliseconds until mass cancel %d ends its target", index)
+                    .isLessThan(100);
+            sites.advanceMillis(1050);
+        }
     }
 
     /** Heals a cut of site c, and returns the last index of site a before its tombstone and its mass cancel. */
