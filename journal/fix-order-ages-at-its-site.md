@@ -9,3 +9,5 @@
 **Test.** `RequestAgeTest` and `InitialAgeTest`. A test with three real sites proved nothing, because the restarted node refused the order anyway.
 
 **Cost.** A new field in stored requests.
+
+**Open.** An order carries no deadline, so one that expires in the socket of a paused node still fills. `PausedNodeTest` is expected to fail.

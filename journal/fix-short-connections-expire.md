@@ -11,3 +11,5 @@ An independent tester (a model) found it before 0.6.0. A trader logged on every 
 **Cost.** A Logout waits for the reports that the gateway has received, for at most 1.5 s.
 
 **Without a Logout.** A disconnect also saves the token, unless it drops a queued report (`ResumePointTest.briefConnectionsWithoutALogoutAdvanceTheToken`).
+
+**Open.** After such a drop, the token does not even advance over the earlier reports. A test in `QueuedReportTest` is expected to fail.

@@ -18,3 +18,5 @@ refused, and withdrawals at seven eighths.
 
 **Cost.** During a cut, cancels of unknown targets can take two more rows for each posting. If many accounts flood a node that is over a quarter full,
 their excess over twice the limit reduces the room for postings.
+
+**Open.** A test in `RemotePostingCancelTest` that is expected to fail shows the limit above, with four fifths of the rows.

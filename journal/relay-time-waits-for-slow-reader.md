@@ -9,3 +9,5 @@
 **Test.** `SiteOutageTest`.
 
 **Cost.** Nothing.
+
+**Open.** The acceptance by the session's own site still waits in the queue of reports. A test in `QueuedReportTest` is expected to fail.

@@ -11,3 +11,5 @@ It then imported a covered posting from c, and filled a resting order from it.
 because a posting could otherwise be held for a copy that never comes.
 
 **Test.** `UnloggedMassCancelTest.importedPostingFillsOnlyIfTheMassCancelSparesIt`. **Cost.** Rules version 5, and one row per scope with such a copy.
+
+**Open.** Once a client repeats the latest such mass cancel at that site, an earlier one no longer stops imported postings. A test in `EarlierUnloggedMassCancelTest` is expected to fail.

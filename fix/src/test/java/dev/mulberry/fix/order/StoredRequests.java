@@ -7,4 +7,10 @@ public final class StoredRequests {
     public static boolean isCoveredByRelay(OrderStore orders, String clOrdId) {
         return orders.findRequest(clOrdId).filter(FixRequest::isCoveredByRelay).isPresent();
     }
+
+    public static boolean isAcceptedMassCancel(OrderStore orders, String clOrdId) {
+        return orders.findRequest(clOrdId)
+                .filter(FixRequest::isAcceptedMassCancel)
+                .isPresent();
+    }
 }
