@@ -85,7 +85,7 @@ public final class Node {
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
         rulesNegotiator = new RulesNegotiator(context, controlContext, controlLoop, fileSystem);
         controlLoop.addService(rulesNegotiator);
-        controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop));
+        controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop, statuses));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);

@@ -1,6 +1,8 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.OperatorCommand.Scope;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -28,15 +30,12 @@ public final class SiteRollbackCheck implements PeriodicService {
     private long nextSurveyNanos;
 
     /** Registers the command. The caller adds this service to {@code control}. */
-    public SiteRollbackCheck(NodeContext node, LoopContext loop, ControlLoop control) {
+    public SiteRollbackCheck(NodeContext node, LoopContext loop, ControlLoop control, ReplicaStatusTable statuses) {
         this.node = node;
         this.loop = loop;
         this.control = control;
         control.registerCommand(
-                CHECKED_SHARDS_COMMAND,
-                Scope.NODE,
-                _ -> CompletableFuture.completedFuture(
-                        new Progress(node.getRollbackCheckedShardMask(), node.getSiteStartState())));
+                CHECKED_SHARDS_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(getProgress(statuses)));
     }
 
     @Override
@@ -53,6 +52,13 @@ public final class SiteRollbackCheck implements PeriodicService {
             }
         }
         return nextSurveyNanos;
+    }
+
+    /** A node without replicas can outlive a restart of all the others, so its results may be those of an earlier start. */
+    private Progress getProgress(ReplicaStatusTable statuses) {
+        return statuses.getStatuses().stream().anyMatch(ReplicaStatus::member)
+                ? new Progress(node.getRollbackCheckedShardMask(), node.getSiteStartState())
+                : new Progress(0, SiteStartState.UNRECORDED);
     }
 
     private void mergeProgress(Progress progress) {
