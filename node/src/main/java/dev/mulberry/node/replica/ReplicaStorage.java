@@ -121,8 +121,12 @@ public final class ReplicaStorage {
             // Every checkpoint writes a record before its snapshot, so a snapshot without records has lost its log.
             boolean isLost =
                     log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
-            // An empty log counts as lost without a record.
-            if (isLost && (replica.getRaftGroup().getLastIndex() > 0 || replica.hasUnreadableSnapshot())) {
+            // An empty log counts as lost without a record, but a damaged one can yield entries at the next start, from
+            // older segments.
+            if (isLost
+                    && (replica.getRaftGroup().getLastIndex() > 0
+                            || log.wasDamaged()
+                            || replica.hasUnreadableSnapshot())) {
                 lostGroups.add(group);
             }
         });

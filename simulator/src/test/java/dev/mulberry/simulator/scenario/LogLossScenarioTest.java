@@ -58,6 +58,37 @@ class LogLossScenarioTest extends Scenario {
         }
     }
 
+    /** The first start quarantines the segments after the missing one, so the second replays segments that had been released. */
+    @Test
+    void lossIsRememberedIfAllSnapshotsAreDamagedAndAnyLogFileIsMissing() throws IOException {
+        SimulatedNode node = getNode("a2");
+        String firstPath = WriteAheadLog.listPaths(node.getDisk()).getFirst();
+        while (firstPath.equals(node.getNode().getWriteAheadLog().getSegmentPath())) {
+            fillOrders(trader, 1);
+        }
+        byte[] firstSegment = node.getDisk().getContents(firstPath);
+        MemoryFileSystem disk = node.getDisk().copy();
+        while (Arrays.equals(firstSegment, node.getDisk().getContents(firstPath))) {
+            disk = node.getDisk().copy();
+            fillOrders(trader, 1);
+        }
+        List<String> paths = WriteAheadLog.listPaths(disk);
+        for (String path : disk.listPaths("snapshots/")) {
+            disk.flipBit(path, 100);
+        }
+
+        for (String path : paths) {
+            node.replaceDisk(disk.copy());
+            node.getDisk().delete(path);
+            node.start();
+            restartNode("a2");
+
+            assertThat(getRaftGroup("a2").getStatus().logLost())
+                    .as("without %s", path)
+                    .isTrue();
+        }
+    }
+
     @Test
     void damageIsRememberedIfTheStartIsInterruptedAtAnyFileChange() throws IOException {
         tradeUntilEveryNodeHasASnapshot();
