@@ -10,7 +10,7 @@ newest segments, so the second start began at older, released ones, and found a 
 
 **Fix.** A damaged log records the loss of every group.
 
-**Test.** `LogLossScenarioTest.lossIsRememberedIfAllSnapshotsAreDamagedAndAnyLogFileIsMissing`. Four earlier versions of it passed without
+**Test.** `LogLossScenarioTest.lossIsRememberedIfAllSnapshotsAreDamagedAndAnyLogFileIsMissing`. Six earlier versions of it passed without
 the fix: the first segment must not have been reused yet.
 
 **Cost.** Nothing.

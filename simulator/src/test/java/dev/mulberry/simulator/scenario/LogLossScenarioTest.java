@@ -13,7 +13,9 @@ import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,24 +64,22 @@ class LogLossScenarioTest extends Scenario {
     @Test
     void lossIsRememberedIfAllSnapshotsAreDamagedAndAnyLogFileIsMissing() throws IOException {
         SimulatedNode node = getNode("a2");
-        String firstPath = WriteAheadLog.listPaths(node.getDisk()).getFirst();
-        while (firstPath.equals(node.getNode().getWriteAheadLog().getSegmentPath())) {
+        WriteAheadLog log = node.getNode().getWriteAheadLog();
+        MemoryFileSystem initialDisk = node.getDisk().copy();
+        // The set-up has filled the first segment, so its file is the last to be used again.
+        Set<String> usedPaths = new HashSet<>();
+        while (usedPaths.size() < WriteAheadLog.listPaths(initialDisk).size()) {
             fillOrders(trader, 1);
+            usedPaths.add(log.getSegmentPath());
         }
-        byte[] firstSegment = node.getDisk().getContents(firstPath);
+        byte[] firstSegment = initialDisk.getContents(log.getSegmentPath());
         MemoryFileSystem disk = node.getDisk().copy();
-        while (Arrays.equals(firstSegment, node.getDisk().getContents(firstPath))) {
-            disk = node.getDisk().copy();
-            fillOrders(trader, 1);
-        }
-        List<String> paths = WriteAheadLog.listPaths(disk);
-        for (String path : disk.listPaths("snapshots/")) {
-            disk.flipBit(path, 100);
-        }
+        disk.listPaths("snapshots/").forEach(path -> disk.flipBit(path, 100));
 
-        for (String path : paths) {
+        for (String path : WriteAheadLog.listPaths(disk)) {
             node.replaceDisk(disk.copy());
-            node.getDisk().delete(path);
+            // One segment is missing, and the first is released but not overwritten.
+            node.getDisk().setContents(path, firstSegment);
             node.start();
             restartNode("a2");
 
