@@ -31,19 +31,23 @@ class WithdrawalLimitTest {
 
     @Test
     void withdrawalBeyondTheLimitIsRefusedUntilThereIsRoom() {
-        venue.setIsolated(c.site, true);
-        for (int index = 1; index <= 2 * MAX_LIVE_ROWS; index++) {
-            a.commit(a.commands.writeWithdrawal(TRADER, MASS_CANCEL_ID, INSTRUMENT, index, /* atAllSites= */ true));
-        }
-
-        a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
-        assertThat(a.refusals).containsExactly(Reason.OVERLOADED);
+        sendRefusedWithdrawal();
 
         venue.setIsolated(c.site, false);
         venue.advancePastTimeouts();
         venue.setIsolated(c.site, true);
 
         assertDelayedPostIsEnded();
+    }
+
+    @Test
+    void refusedWithdrawalKeepsItsTargetFromRunningAtThatSite() {
+        sendRefusedWithdrawal();
+        a.commit(a.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, Protocol.ALL_INSTRUMENTS));
+
+        a.offer(1, 90);
+
+        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
     }
 
     @Test
@@ -59,6 +63,15 @@ class WithdrawalLimitTest {
         }
 
         assertThat(site.refusals).isEmpty();
+    }
+
+    private void sendRefusedWithdrawal() {
+        venue.setIsolated(c.site, true);
+        for (int index = 1; index <= 2 * MAX_LIVE_ROWS; index++) {
+            a.commit(a.commands.writeWithdrawal(TRADER, MASS_CANCEL_ID, INSTRUMENT, index, /* atAllSites= */ true));
+        }
+        a.commit(a.commands.writeWithdrawal(DEALER, MASS_CANCEL_ID, INSTRUMENT, 1, /* atAllSites= */ true));
+        assertThat(a.refusals).containsExactly(Reason.OVERLOADED);
     }
 
     private void assertDelayedPostIsEnded() {

@@ -63,6 +63,9 @@ public final class RequestTable {
     private static final long FINGERPRINT_MASK = (1L << FINGERPRINT_BITS) - 1;
     private static final long TOMBSTONE = 0;
 
+    /** A tombstone that has yet to be sent to the other sites. No request has this value, because event indexes start at 1. */
+    private static final long UNSENT_TOMBSTONE = 1;
+
     /** In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and instrument. */
     private static final long MASS_CANCEL_KEY = 0;
 
@@ -147,7 +150,7 @@ public final class RequestTable {
         if (value == RecentTable.ABSENT) {
             return mayBeEvicted(accountId, requestId) ? Status.EVICTED : Status.NEW;
         }
-        if (value == TOMBSTONE) {
+        if (value == TOMBSTONE || value == UNSENT_TOMBSTONE) {
             return mayHaveRunAtPredecessor(accountId, requestId) ? Status.EVICTED : Status.CANCELLED;
         }
         return ((value ^ argumentHash) & FINGERPRINT_MASK) == 0 ? Status.DUPLICATE : Status.ID_REUSED;
@@ -255,6 +258,23 @@ public final class RequestTable {
     /** Keeps a request that has not run from ever running: first by this entry, and then as an evicted id. */
     public void addTombstone(int accountId, long requestId, int instrumentId) {
         if (getStatus(accountId, requestId, instrumentId, 0) == Status.NEW) {
+            appendEntry(accountId, requestId, instrumentId, TOMBSTONE);
+        }
+    }
+
+    /** Adds a tombstone for a withdrawal at all sites that was refused, and so has not reached the others. */
+    public void addUnsentTombstone(int accountId, long requestId, int instrumentId) {
+        if (getStatus(accountId, requestId, instrumentId, 0) == Status.NEW) {
+            appendEntry(accountId, requestId, instrumentId, UNSENT_TOMBSTONE);
+        }
+    }
+
+    public boolean hasUnsentTombstone(int accountId, long requestId, int instrumentId) {
+        return findValue(accountId, requestId, instrumentId) == UNSENT_TOMBSTONE;
+    }
+
+    public void markTombstoneSent(int accountId, long requestId, int instrumentId) {
+        if (hasUnsentTombstone(accountId, requestId, instrumentId)) {
             appendEntry(accountId, requestId, instrumentId, TOMBSTONE);
         }
     }

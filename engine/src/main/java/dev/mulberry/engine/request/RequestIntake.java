@@ -241,8 +241,9 @@ public final class RequestIntake {
 
     /** Ends the target of {@link #request}, which its session sent before that mass cancel, whether or not it has arrived. */
     private void withdrawRequest(boolean atAllSites) {
+        RequestTable requests = state.requests();
         RequestTable.Status status =
-                state.requests().getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
+                requests.getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
         int rowCount =
                 state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
         // Cancels of unknown targets are refused at maxLiveRows, which leaves room for withdrawals.
@@ -255,20 +256,25 @@ public final class RequestIntake {
                 hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow);
         boolean mayBeElsewhere = atAllSites
                 && !isWithdrawn
-                && (status == RequestTable.Status.NEW || status == RequestTable.Status.EVICTED);
+                && (status == RequestTable.Status.NEW
+                        || status == RequestTable.Status.EVICTED
+                        || requests.hasUnsentTombstone(
+                                request.accountId, request.targetRequestId, request.instrumentId));
         boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
             if (hasReserve) {
-                // A local tombstone would make the retry look like a repeat.
+                // The mass cancel itself may run before the client retries.
+                requests.addUnsentTombstone(request.accountId, request.targetRequestId, request.instrumentId);
                 refuseRequest(Reason.OVERLOADED);
                 return;
             }
             mayBeElsewhere = false;
         }
-        state.requests().addTombstone(request.accountId, request.targetRequestId, request.instrumentId);
+        requests.addTombstone(request.accountId, request.targetRequestId, request.instrumentId);
         if (!mayBeElsewhere && !stopsTarget) {
             return;
         }
+        requests.markTombstoneSent(request.accountId, request.targetRequestId, request.instrumentId);
         if (log.canAppend()) {
             lifecycle.getCancels().startCancel(request);
         } else {
