@@ -8,15 +8,14 @@ posting that it had sent to the cut-off site, and `OUTCOME_UNKNOWN` for a mass c
 **Cause.** Each cancelled posting gains about two rows of pending requests. They [no longer counted](pending-cancels-refused-other-dealers.md) against
 new postings, but still against cancels of unknown targets, and now [against withdrawals](withdrawals-bypassed-the-row-limit.md) too.
 
-**Fix.** Against such a cancel, two pending rows for each other row are uncounted. Leaving all of them uncounted was rejected: cancels of unknown
-targets could then take the room of postings again.
+**Fix.** Against such a cancel, three pending rows for each other row are uncounted. Leaving all of them uncounted was rejected: cancels of unknown
+targets would have no bound.
 
-**Limit.** A posting that is cancelled at another site than its home can gain three rows. If that happens to three quarters of a node's limit, such cancels are still
-refused, and withdrawals at seven eighths.
+**First attempt.** It left two uncounted. But a posting that is cancelled away from its home, by a mass cancel and singly, gains three. With three quarters
+of a node's limit in that state, such cancels were still refused. It also let cancels [take the rows of postings](unknown-cancels-take-posting-rows.md).
 
-**Test.** `MemoryGuardTest.pendingCancelsOfPostingsLeaveRoomForCancelsOfUnknownTargets`.
+**Test.** `MemoryGuardTest.pendingCancelsOfPostingsLeaveRoomForCancelsOfUnknownTargets` and `RemotePostingCancelTest`.
 
-**Cost.** During a cut, cancels of unknown targets can take two more rows for each posting. If many accounts flood a node that is over a quarter full,
-their excess over twice the limit reduces the room for postings.
+**Cost.** During a cut, cancels of unknown targets can take two more rows for each posting than an empty node admits.
 
-**Open.** A test in `RemotePostingCancelTest` that is expected to fail shows the limit above, with four fifths of the rows.
+**Limit.** One shard still refuses them at 2,097,152 pending requests, whatever the heap.

@@ -64,7 +64,7 @@ final class MemoryGuard {
         return switch (templateId) {
             case PostCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.postings(), true);
             case OrderCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.waitingOrders(), false);
-            case AmendCommandDecoder.TEMPLATE_ID -> checkRequest(engine, accountId, memory.pendingRequests(), false);
+            case AmendCommandDecoder.TEMPLATE_ID -> checkAmend(engine, accountId);
             default -> Verdict.ADMITTED;
         };
     }
@@ -76,6 +76,15 @@ final class MemoryGuard {
             return Verdict.NODE_AT_LIMIT;
         }
         return alwaysTakesRow || !budget.isSmall(table) ? budget.checkRow(accountId, table, 0) : Verdict.ADMITTED;
+    }
+
+    /** An amend must also fit among the pending requests, where it has more room than any cancel. */
+    private Verdict checkAmend(ShardEngine engine, int accountId) {
+        RowPool table = engine.getMemory().pendingRequests();
+        Verdict verdict = checkRequest(engine, accountId, table, false);
+        return verdict == Verdict.ADMITTED && !budget.isSmall(table)
+                ? budget.checkRow(accountId, table, budget.getRowLimit())
+                : verdict;
     }
 
     private Verdict checkCancel(ShardEngine engine, int accountId, DirectBuffer command) {

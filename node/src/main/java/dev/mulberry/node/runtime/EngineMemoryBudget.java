@@ -29,8 +29,14 @@ public final class EngineMemoryBudget {
     /** Free rows that share a page with a live one are reused only within their table, so the tables together may exceed the limit by this factor. */
     private static final int ALLOCATION_FACTOR = 2;
 
-    /** Pending requests beyond this multiple of the limit count against every request. A cancelled posting has up to three. */
-    private static final int UNCOUNTED_PENDING_FACTOR = 2;
+    /** A posting that is cancelled by a mass cancel and singly has a row for each, and one in the overflow table. */
+    private static final int PENDING_ROWS_PER_TARGET = 3;
+
+    /**
+     * Pending requests beyond this multiple of the limit count against every request. A check with an {@code extraRowCount} of at
+     * most the limit admits none beyond it.
+     */
+    private static final int UNCOUNTED_PENDING_FACTOR = PENDING_ROWS_PER_TARGET + 1;
 
     /** A table is small below this fraction of its shard's even share of the limit. */
     private static final int SMALL_TABLE_DIVISOR = 4;
@@ -121,11 +127,13 @@ public final class EngineMemoryBudget {
         return table.getCount() < smallTableRowCount;
     }
 
-    /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}, which only cancels get. */
+    /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}, which only pending requests get. */
     public Verdict checkRow(int accountId, RowPool table, long extraRowCount) {
-        // Against a cancel, only the pending requests that a known target can explain are uncounted.
-        long targetRowCount = extraRowCount > 0 ? Math.clamp(liveRowCount - pendingRowCount, 0, rowLimit) : rowLimit;
-        long uncountedRowCount = Math.min(pendingRowCount, UNCOUNTED_PENDING_FACTOR * targetRowCount);
+        // Against a raised limit, only the pending requests that a known target can explain are uncounted.
+        long maxUncountedRowCount = extraRowCount > 0
+                ? PENDING_ROWS_PER_TARGET * Math.clamp(liveRowCount - pendingRowCount, 0, rowLimit)
+                : UNCOUNTED_PENDING_FACTOR * rowLimit;
+        long uncountedRowCount = Math.min(pendingRowCount, maxUncountedRowCount);
         long raisedLimit = rowLimit + extraRowCount;
         boolean tableHasRoom = table.getFreeCount() > 0
                 || isSmall(table)

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryGuardTest {
     /** A thousandth of the default heap. */
@@ -251,8 +250,6 @@ class MemoryGuardTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "Each live posting admits two more cancels of unknown targets, which can then exceed twice the limit")
     void cancelsOfUnknownTargetsLeaveRoomForPostingsAtANearlyFullNode() {
         createEngines(3);
         IntStream.range(0, ROW_LIMIT * 4 / 5).forEach(index -> submitCommand(0, writePost(2 + index % 8)));
@@ -265,6 +262,23 @@ class MemoryGuardTest {
         }
 
         assertThat(submitCommand(0, writePost(1))).as("post after the cancels").isEqualTo(Verdict.ADMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, ROW_LIMIT / 2, ROW_LIMIT * 9 / 10})
+    void pendingRequestsOfManyAccountsAreBoundedAndTakeNoRowsOfPostings(int postingCount) {
+        createEngines(3);
+        IntStream.range(0, postingCount).forEach(index -> submitCommand(0, writePost(100 + index % 40)));
+
+        for (int accountId : IntStream.range(10, 22).toArray()) {
+            countAdmitted(_ -> 0, index -> commands.writeCancel(accountId, ++requestId, 0, 1_000_000L + index));
+            countAdmitted(
+                    _ -> 0,
+                    _ -> commands.writeWithdrawal(accountId, 2_000_000, 0, ++requestId, /* atAllSites= */ true));
+        }
+
+        assertThat(engines[0].getPendingRequestCount()).isLessThan(2 * (ROW_LIMIT + postingCount));
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isEqualTo((ROW_LIMIT - postingCount + 1) / 2);
     }
 
     private void createEngines(int siteCount) {

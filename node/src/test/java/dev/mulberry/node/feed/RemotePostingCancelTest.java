@@ -12,8 +12,8 @@ import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.storage.RunningHash;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cut-off site cancels postings whose home is another site. A small dealer then cancels an unknown target there. */
 class RemotePostingCancelTest implements EngineListener {
@@ -36,12 +36,40 @@ class RemotePostingCancelTest implements EngineListener {
         assertThat(checkCancelOfUnknownTarget(budget.getRowLimit() / 2)).isEqualTo(Verdict.ADMITTED);
     }
 
-    @ExpectedToFail("each posting gains three pending rows, of which only two are uncounted")
     @Test
     void cancelIsAdmittedAfterFourFifthsOfTheRowLimitAreCancelled() {
         assertThat(checkCancelOfUnknownTarget(budget.getRowLimit() * 4 / 5))
                 .as("the verdict with %d live rows", budget.getLiveRowCount())
                 .isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void cancelAndPostAreAdmittedAfterSixSeventhsOfTheRowLimitAreCancelled() {
+        assertThat(checkCancelOfUnknownTarget(budget.getRowLimit() * 6 / 7)).isEqualTo(Verdict.ADMITTED);
+
+        commands.writePost(SMALL_DEALER_ID, ++requestId, 0, Side.SELL, 100, 30, 0, 0);
+        assertThat(checkCommand(SMALL_DEALER_ID, /* refusable= */ true)).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void cancelIsAdmittedAfterTheWholeRowLimitIsCancelled() {
+        assertThat(checkCancelOfUnknownTarget(budget.getRowLimit())).isEqualTo(Verdict.ADMITTED);
+    }
+
+    @Test
+    void forwardedAmendsOfManyDealersAreBounded() {
+        for (int accountId = 1; accountId <= 6; accountId++) {
+            long postingId = ++requestId;
+            applyCommand(homeEngine, commands.writePost(accountId, postingId, 0, Side.SELL, 100, 30, 0, 0));
+            for (int index = 0; index < budget.getRowLimit(); index++) {
+                int length = commands.writeAmend(accountId, ++requestId, 0, postingId, 101 + index, 0);
+                if (checkCommand(accountId, /* refusable= */ true) == Verdict.ADMITTED) {
+                    applyCommand(cutOffEngine, length);
+                }
+            }
+        }
+
+        assertThat(budget.getLiveRowCount()).isBetween(budget.getRowLimit(), 2 * budget.getRowLimit());
     }
 
     /** Imports each event of {@link #homeEngine} into {@link #cutOffEngine}. */
@@ -73,11 +101,15 @@ class RemotePostingCancelTest implements EngineListener {
         for (int index = 0; index < cancelledPostingCount; index++) {
             applyCommand(cutOffEngine, commands.writeCancel(1 + index % LARGE_DEALER_COUNT, ++requestId, 0, index + 1));
         }
-        budget.setEngine(0, cutOffEngine.getMemory());
-        budget.refreshTotals(/* nowNanos= */ 0);
         commands.writeCancel(SMALL_DEALER_ID, requestId + 2, 0, requestId + 1);
-        return new MemoryGuard(budget)
-                .checkCommand(cutOffEngine, SMALL_DEALER_ID, commands.getBuffer(), /* refusable= */ false);
+        return checkCommand(SMALL_DEALER_ID, /* refusable= */ false);
+    }
+
+    /** Checks the command that {@link #commands} wrote last. */
+    private Verdict checkCommand(int accountId, boolean refusable) {
+        budget.setEngine(0, cutOffEngine.getMemory());
+        budget.refreshTotals(TimeUnit.SECONDS.toNanos(requestId));
+        return new MemoryGuard(budget).checkCommand(cutOffEngine, accountId, commands.getBuffer(), refusable);
     }
 
     private void applyCommand(ShardEngine engine, int length) {
