@@ -13,6 +13,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.Checkers;
 import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.check.ConvergenceChecker;
+import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -112,6 +113,10 @@ public final class Simulation {
 
     public CommittedLogs getCommittedLogs() {
         return checkers.getLogs();
+    }
+
+    public OperatorCommands getOperatorCommands() {
+        return checkers.getOperatorCommands();
     }
 
     public SimulatedNode getNode(String name) {

@@ -65,6 +65,7 @@ final class MassCancelAgeChecker {
         long timestamp = WithdrawalChecker.computeAcceptanceTimestamp(event);
         boolean hasAge = event.get(EventField.AGE_MILLIS) > 0;
         Long sendNanos = sendNanosByRequest.get(request);
+        require(!hasAge || sendNanos != null, "%s has an age, but no client has sent it", committed);
         if (hasAge && sendNanos != null) {
             long excessNanos =
                     sendNanos + clockOffsets.computeRangeSince(sendNanos).minNanos() - timestamp;

@@ -10,6 +10,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -36,6 +37,7 @@ class CheckersTest {
     private final RequestChecker requests = checkers.getRequestChecker();
     private final TimestampChecker timestamps = new TimestampChecker();
     private final SessionChecker session = checkers.createSessionChecker(TRADER);
+    private final MassCancelAgeChecker ages = new MassCancelAgeChecker(new ClockOffsets(scheduler, List::of));
     private long lastIndex;
 
     @Test
@@ -146,15 +148,21 @@ class CheckersTest {
 
     @Test
     void massCancelThatDatesFromBeforeItWasSentIsCaught() {
-        MassCancelAgeChecker ages = new MassCancelAgeChecker(new ClockOffsets(scheduler, List::of));
         ages.recordSend(new RequestKey(DEALER, 2), scheduler.getWallNanos());
 
         assertViolation("before it was sent", () -> ages.checkCommit(VIEW, commitEvent(0, createMassCancel(3))));
     }
 
     @Test
+    void ageOfAMassCancelWithoutARecordedSendIsCaught() {
+        ages.recordDeferral(VIEW, new RequestKey(DEALER, 2));
+
+        assertViolation("no client has sent it", () -> ages.checkCommit(VIEW, commitEvent(0, createMassCancel(1))));
+    }
+
+    @Test
     void earlyCopyThatHasLostItsAgeIsCaught() {
-        MassCancelAgeChecker ages = new MassCancelAgeChecker(new ClockOffsets(scheduler, List::of));
+        ages.recordSend(new RequestKey(DEALER, 2), scheduler.getWallNanos() - TimeUnit.MILLISECONDS.toNanos(100));
         ages.checkCommit(VIEW, commitEvent(0, createMassCancel(100)));
         ages.recordRequestEnd();
         ages.checkCommit(new TimestampChecker.ViewKey(1, 0, 0), commitEvent(1, createMassCancel(99)));
@@ -162,6 +170,24 @@ class CheckersTest {
 
         ages.checkCommit(new TimestampChecker.ViewKey(2, 0, 0), commitEvent(2, createMassCancel(90)));
         assertViolation("does not date from", ages::checkCopySources);
+    }
+
+    @Test
+    void fillAfterTheQuotaWaitIsCaught() {
+        DeadlineChecker deadlines = new DeadlineChecker();
+        int rulesVersion = ShardClock.DEADLINE_RULES_VERSION;
+        long nowNanos = scheduler.getWallNanos();
+        deadlines.recordRequest(session.trackRequest(ORDER, 0));
+        deadlines.recordWallReading(nowNanos, nowNanos);
+        Event queued = new Event()
+                .reset(EventType.ORDER_QUEUED)
+                .set(EventField.ACCOUNT_ID, TRADER)
+                .set(EventField.REQUEST_ID, ORDER.requestId());
+        long queueNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(ORDER.quotaWaitMillis() + 1101);
+        deadlines.checkCommit(commitEvent(0, queued), rulesVersion, _ -> 0, queueNanos);
+
+        CommittedEvent fill = commitEvent(0, createFill(1));
+        assertViolation("after its quota wait", () -> deadlines.checkCommit(fill, rulesVersion, _ -> 0, nowNanos));
     }
 
     /** The fill fails before the checker reads an engine. */
