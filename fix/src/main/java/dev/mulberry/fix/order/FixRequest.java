@@ -73,6 +73,38 @@ record FixRequest(
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
+        return copyWith(newQuotes, refusal, pendingEventId, acceptanceMicros, relayMicros, initialAgeMicros);
+    }
+
+    FixRequest withRefusal(RequestRefusal cause) {
+        Refusal newRefusal = new Refusal(cause.getCode(), cause.getReason(), cause.getDetail());
+        return copyWith(quotes, newRefusal, pendingEventId, acceptanceMicros, relayMicros, initialAgeMicros);
+    }
+
+    FixRequest withPendingEvent(EventId eventId) {
+        return copyWith(quotes, refusal, eventId, acceptanceMicros, relayMicros, initialAgeMicros);
+    }
+
+    FixRequest withAcceptance(long timeMicros) {
+        return copyWith(quotes, refusal, pendingEventId, timeMicros, relayMicros, initialAgeMicros);
+    }
+
+    FixRequest withRelayTime(long timeMicros) {
+        return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, timeMicros, initialAgeMicros);
+    }
+
+    FixRequest withInitialAge(Duration age) {
+        long ageMicros = TimeUnit.MICROSECONDS.convert(age);
+        return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, relayMicros, ageMicros);
+    }
+
+    private FixRequest copyWith(
+            @Nullable QuoteBatch newQuotes,
+            @Nullable Refusal newRefusal,
+            @Nullable EventId newPendingEventId,
+            long newAcceptanceMicros,
+            long newRelayMicros,
+            long newInitialAgeMicros) {
         return new FixRequest(
                 id,
                 kind,
@@ -82,97 +114,11 @@ record FixRequest(
                 targetRequestId,
                 terms,
                 newQuotes,
-                refusal,
-                pendingEventId,
-                acceptanceMicros,
-                relayMicros,
-                initialAgeMicros);
-    }
-
-    FixRequest withRefusal(RequestRefusal cause) {
-        Refusal newRefusal = new Refusal(cause.getCode(), cause.getReason(), cause.getDetail());
-        return new FixRequest(
-                id,
-                kind,
-                clOrdId,
-                site,
-                orderId,
-                targetRequestId,
-                terms,
-                quotes,
                 newRefusal,
-                pendingEventId,
-                acceptanceMicros,
-                relayMicros,
-                initialAgeMicros);
-    }
-
-    FixRequest withPendingEvent(EventId eventId) {
-        return new FixRequest(
-                id,
-                kind,
-                clOrdId,
-                site,
-                orderId,
-                targetRequestId,
-                terms,
-                quotes,
-                refusal,
-                eventId,
-                acceptanceMicros,
-                relayMicros,
-                initialAgeMicros);
-    }
-
-    FixRequest withAcceptance(long timeMicros) {
-        return new FixRequest(
-                id,
-                kind,
-                clOrdId,
-                site,
-                orderId,
-                targetRequestId,
-                terms,
-                quotes,
-                refusal,
-                pendingEventId,
-                timeMicros,
-                relayMicros,
-                initialAgeMicros);
-    }
-
-    FixRequest withRelayTime(long timeMicros) {
-        return new FixRequest(
-                id,
-                kind,
-                clOrdId,
-                site,
-                orderId,
-                targetRequestId,
-                terms,
-                quotes,
-                refusal,
-                pendingEventId,
-                acceptanceMicros,
-                timeMicros,
-                initialAgeMicros);
-    }
-
-    FixRequest withInitialAge(Duration age) {
-        return new FixRequest(
-                id,
-                kind,
-                clOrdId,
-                site,
-                orderId,
-                targetRequestId,
-                terms,
-                quotes,
-                refusal,
-                pendingEventId,
-                acceptanceMicros,
-                relayMicros,
-                TimeUnit.MICROSECONDS.convert(age));
+                newPendingEventId,
+                newAcceptanceMicros,
+                newRelayMicros,
+                newInitialAgeMicros);
     }
 
     /** Returns the age of the client's message at the time of {@code currentRequestId}. */
