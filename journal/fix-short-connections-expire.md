@@ -10,6 +10,8 @@ An independent tester (a model) found it before 0.6.0. A trader logged on every 
 
 **Cost.** A Logout waits for the reports that the gateway has received, for at most 1.5 s.
 
-**Without a Logout.** A disconnect also saves the token, unless it drops a queued report (`ResumePointTest.briefConnectionsWithoutALogoutAdvanceTheToken`).
+**Without a Logout.** A disconnect also saves the token (`ResumePointTest.briefConnectionsWithoutALogoutAdvanceTheToken`).
 
-**Open.** After such a drop, the token does not even advance over the earlier reports. A test in `QueuedReportTest` is expected to fail.
+**With a queued report.** At first, a disconnect that dropped a report saved nothing, because the library's token covers that report. The gateway now keeps the event ids
+of the queued reports, and rewinds the token to before them (`QueuedReportTest`). This costs a queue node for each report. Only a dropped announcement of a site's loss
+still keeps the old token, because no rewind would make the venue repeat it. The next connection receives it again.

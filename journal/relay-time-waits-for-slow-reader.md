@@ -10,4 +10,7 @@
 
 **Cost.** Nothing.
 
-**Open.** The acceptance by the session's own site still waits in the queue of reports. A test in `QueuedReportTest` is expected to fail.
+**The session's own site.** Its acceptance waited in the queue of reports too, so the stored time was too late, or missing if the connection ended first.
+It is now stored from the relay's queue, in the relay's field. It cannot go into `acceptanceMicros`, which also means that the client has its answer:
+the next logon must still resend the mass cancel to get one (`QueuedReportTest`, `RelayedMassCancelTest`). This costs one more write for each mass cancel,
+and at such a logon a cancel for each covered order that the directory shows as open.

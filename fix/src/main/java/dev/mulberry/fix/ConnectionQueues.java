@@ -51,7 +51,7 @@ final class ConnectionQueues {
         return reportSteps;
     }
 
-    /** Returns the queue that stores the relays of mass cancels. It sends the client nothing, so a slow reader does not delay it. */
+    /** Returns the queue that stores the relays and acceptances of mass cancels. It sends the client nothing, so a slow reader does not delay it. */
     StepQueue getRelaySteps() {
         return relaySteps;
     }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the gateway stores while a report of the venue is still queued. */
 @Timeout(180)
@@ -40,7 +39,6 @@ class QueuedReportTest extends SharedVenueFixture {
         dealer.close();
     }
 
-    @ExpectedToFail("the acceptance is stored by a step of the report queue, which waits for the client")
     @Test
     void acceptanceOfAMassCancelIsStoredWhileTheClientReadsNothing() throws Exception {
         String padding = "x".repeat(250);
@@ -57,7 +55,6 @@ class QueuedReportTest extends SharedVenueFixture {
                 .isTrue();
     }
 
-    @ExpectedToFail("no token is saved, because the client library's token also covers the dropped report")
     @Test
     void disconnectThatDropsAReportStoresATokenForTheEarlierReports() throws Exception {
         long previousPositionSum = context.eventLoop()
@@ -74,6 +71,9 @@ class QueuedReportTest extends SharedVenueFixture {
         assertThat(waitUntil(() -> sumDeliveredPositions() > previousPositionSum))
                 .as("the token has advanced")
                 .isTrue();
+        dealer.logOn(venue.openSocket(0), FixVenue.PASSWORD_FIELD).expectMessage("35=A");
+        dealer.expectMessage("150=F|32=1|14=1");
+        dealer.expectMessage("35=AE|32=1");
     }
 
     private long sumDeliveredPositions() {

@@ -54,7 +54,6 @@ class ResumePointTest extends SharedVenueFixture {
         venue.logOn(0, id.account(), "").close();
         long firstPositionSum = sumDeliveredPositions(id);
 
-        // A disconnect that drops a queued step stores no token.
         for (int index = 0; index < 5; index++) {
             awaitDisconnect(id);
             try (FixClient trader = new FixClient(id.account(), "")) {

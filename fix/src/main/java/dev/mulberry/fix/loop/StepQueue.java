@@ -51,7 +51,6 @@ public final class StepQueue {
     private @Nullable CompletableFuture<?> headLookup;
     private boolean headHasMorePages;
     private volatile boolean closed;
-    private volatile boolean hasDroppedSteps;
     private volatile boolean sourcePaused;
 
     public StepQueue(
@@ -82,7 +81,6 @@ public final class StepQueue {
 
     public void addTask(Supplier<CompletableFuture<?>> lookup, int payloadBytes, PagedTask task) {
         if (closed) {
-            hasDroppedSteps = true;
             return;
         }
         Step step = new Step(lookup, STEP_BYTES + payloadBytes, task);
@@ -107,14 +105,10 @@ public final class StepQueue {
     /** Drops the remaining steps and all later ones. */
     public void close() {
         closed = true;
-        if (queuedBytes.get() > 0) {
-            hasDroppedSteps = true;
-        }
     }
 
-    /** Returns whether this closed queue has dropped a step. One that closed the queue itself counts as dropped. */
-    public boolean hasDroppedSteps() {
-        return hasDroppedSteps || queuedBytes.get() > 0;
+    public boolean isClosed() {
+        return closed;
     }
 
     private void runSteps() {

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param quotes the quote message that it answers, if any
  * @param refusal the answer to a client's request that was rejected
  * @param pendingEventId the event that reported an amend as pending, if any
- * @param acceptanceMicros when a mass cancel was first accepted, or 0
- * @param relayMicros when another site accepted the relayed copy of this mass cancel, or of one that covers it, or 0
+ * @param acceptanceMicros when a mass cancel was first accepted, or 0 until the client's answer is stored
+ * @param relayMicros when a site first accepted this mass cancel, or the relayed copy of one that covers it, or 0. It is
+ *     stored ahead of the client's answer
  * @param initialAgeMicros the age of the client's message when the request was created
  */
 record FixRequest(
@@ -131,6 +132,10 @@ record FixRequest(
     }
 
     boolean isAcceptedMassCancel() {
+        return isAnsweredMassCancel() || isCoveredByRelay();
+    }
+
+    boolean isAnsweredMassCancel() {
         return acceptanceMicros != 0;
     }
 

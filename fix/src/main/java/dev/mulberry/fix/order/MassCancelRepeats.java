@@ -27,7 +27,15 @@ final class MassCancelRepeats {
         this.commit = commit;
     }
 
-    void recordAcceptance(FixRequest massCancel) {
+    /** Stores the time of this site's acceptance. Until {@link #recordAnswer}, a logon treats it like that of a relay. */
+    void recordAcceptance(long requestId) {
+        orders.findOpenRequest(requestId)
+                .filter(request -> !request.isAcceptedMassCancel())
+                .ifPresent(request -> orders.addRequest(request.withRelayTime(readClockMicros())));
+    }
+
+    void recordAnswer(long requestId) {
+        FixRequest massCancel = orders.findRequest(requestId).orElseThrow();
         orders.addRequest(massCancel.withAcceptance(
                 massCancel.isCoveredByRelay() ? massCancel.relayMicros() : readClockMicros()));
         closeSuperseded(massCancel);

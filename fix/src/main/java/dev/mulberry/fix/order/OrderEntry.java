@@ -79,6 +79,10 @@ public final class OrderEntry {
         });
     }
 
+    void recordMassCancelAcceptance(long requestId) {
+        venue.recordMassCancelAcceptance(requestId);
+    }
+
     PagedTask recordMassCancelRelay(MassCancel massCancel) {
         return venue.recordMassCancelRelay(massCancel);
     }

@@ -211,7 +211,7 @@ final class ReportTranslator {
 
     void onRejected(long requestId, Reason reason, String detail) {
         FixRequest request = orders.findOpenRequest(requestId).orElse(null);
-        if (request == null || request.isAcceptedMassCancel()) {
+        if (request == null || request.isAnsweredMassCancel()) {
             // The copy that an earlier connection sent has been answered.
             return;
         }
@@ -247,7 +247,7 @@ final class ReportTranslator {
                     }
                 })
                 .andThen(PagedTask.of(() -> {
-                    venue.recordMassCancelAcceptance(request);
+                    venue.recordMassCancelAnswer(requestId);
                     answerMassCancel(request, null);
                 }));
     }

@@ -115,7 +115,7 @@ final class RequestTranslator {
                 || !message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
             output.accept(
                     Answers.describeStatus(orders.findOrder(original.orderId()).orElseThrow(() -> duplicate)));
-        } else if (original.isAcceptedMassCancel()
+        } else if (original.isAnsweredMassCancel()
                 || orders.findOpenRequest(original.id()).isEmpty()) {
             // Otherwise its first answer is still to come.
             output.accept(Answers.answerMassCancel(original, /* refusal= */ null));

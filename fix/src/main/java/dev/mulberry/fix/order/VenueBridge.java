@@ -16,10 +16,11 @@ import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,8 +50,11 @@ public final class VenueBridge implements SessionListener {
     private final CompletableFuture<ResumeToken> startToken;
     private final CompletableFuture<Session> venueSession;
 
-    /** The reports that precede {@link #startToken}, or null once that is taken. Owned by the client library's thread. */
-    private @Nullable List<EventId> earlyEventIds = new ArrayList<>();
+    /** The events of the reports whose steps have not completed, in the order of {@link #steps}. */
+    private final Queue<EventId> queuedEventIds = new ConcurrentLinkedQueue<>();
+
+    /** The same for the calls of {@link #onHistoryLost}. */
+    private final Queue<EventId> queuedHistoryLosses = new ConcurrentLinkedQueue<>();
 
     private @Nullable Translators translators;
 
@@ -72,7 +76,7 @@ public final class VenueBridge implements SessionListener {
         this.logoutAction = logoutAction;
         this.connectedSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
         this.startToken = connectedSession.thenCompose(session -> session.getStreamStart()
-                .thenApplyAsync(_ -> takeStartToken(session), session.getExecutor())
+                .thenApplyAsync(_ -> takeTokenBeforeQueuedReports(session), session.getExecutor())
                 .orTimeout(STREAM_START_TIMEOUT_SECONDS, TimeUnit.SECONDS));
         this.venueSession = startToken.thenCompose(_ -> connectedSession);
     }
@@ -106,13 +110,16 @@ public final class VenueBridge implements SessionListener {
         return saved;
     }
 
-    /** Saves a token on {@code stepExecutor} after the queue of reports has been closed, unless that has dropped a report. */
+    /**
+     * Saves a token on {@code stepExecutor} after the queue of reports has been closed. If that has dropped a history loss, the
+     * stored token stays, because the venue would not announce the loss again to a later one.
+     */
     public void saveFinalResumeToken(Executor stepExecutor) {
         Session session = venueSession.join();
         var _ = venueSession.thenRunAsync(
                 () -> {
-                    ResumeToken token = session.getResumeToken().join();
-                    if (!steps.hasDroppedSteps()) {
+                    if (queuedHistoryLosses.isEmpty()) {
+                        ResumeToken token = takeTokenBeforeQueuedReports(session);
                         stepExecutor.execute(() -> getCursor().saveResumeToken(token));
                     }
                 },
@@ -125,19 +132,20 @@ public final class VenueBridge implements SessionListener {
 
     @Override
     public void onReport(Report report) {
-        if (earlyEventIds != null) {
-            earlyEventIds.add(report.eventId());
-        }
+        queuedEventIds.add(report.eventId());
         if (report.isFill()) {
             steps.addStep(
-                    () -> venueSession.thenCompose(session -> session.findInstrument(report.instrumentId())),
-                    () -> translateFill(report));
+                    () -> venueSession.thenCompose(session -> session.findInstrument(report.instrumentId())), () -> {
+                        translateFill(report);
+                        removeCompletedEvent(queuedEventIds);
+                    });
         } else {
             steps.addStep(() -> {
                 getOrders().recordAcknowledgement(report.requestId());
                 if (recordReport(report)) {
                     getReports().onReport(report);
                 }
+                removeCompletedEvent(queuedEventIds);
             });
         }
     }
@@ -166,6 +174,7 @@ public final class VenueBridge implements SessionListener {
 
     @Override
     public void onMassCancelAccepted(Request request) {
+        relaySteps.addStep(() -> getOrders().recordMassCancelAcceptance(request.requestId()));
         steps.addTask(0, PagedTask.createLazily(() -> {
             getOrders().recordAcknowledgement(request.requestId());
             return getReports().onMassCancelAccepted(request.requestId());
@@ -181,9 +190,12 @@ public final class VenueBridge implements SessionListener {
 
     @Override
     public void onHistoryLost(EventId lastSurvivor) {
+        queuedHistoryLosses.add(lastSurvivor);
         steps.addTask(0, PagedTask.createLazily(() -> {
             getCursor().recordHistoryLoss(lastSurvivor);
-            return getReports().onHistoryLost(lastSurvivor);
+            return getReports()
+                    .onHistoryLost(lastSurvivor)
+                    .andThen(PagedTask.of(() -> removeCompletedEvent(queuedHistoryLosses)));
         }));
     }
 
@@ -201,12 +213,22 @@ public final class VenueBridge implements SessionListener {
                 logoutAction.accept(cause == null ? Reason.SHUTTING_DOWN.name() : String.valueOf(cause.getMessage())));
     }
 
-    /** The token is stored with the Logon, so it must not cover the reports that wait behind that. */
-    private ResumeToken takeStartToken(Session session) {
-        ResumeToken token =
-                session.getResumeToken().join().withUndeliveredEvents(Objects.requireNonNull(earlyEventIds));
-        earlyEventIds = null;
-        return token;
+    /**
+     * Returns a token that repeats the queued reports. They still count as seen, so the venue must announce their loss. Call on the
+     * client library's thread.
+     */
+    private ResumeToken takeTokenBeforeQueuedReports(Session session) {
+        return session.getResumeToken()
+                .join()
+                .withUndeliveredEvents(queuedEventIds)
+                .withUnconfirmedEvents(queuedEventIds);
+    }
+
+    /** A step that has ended the connection counts as dropped. */
+    private void removeCompletedEvent(Queue<EventId> eventIds) {
+        if (!steps.isClosed()) {
+            eventIds.remove();
+        }
     }
 
     private void translateFill(Report fill) {

@@ -117,8 +117,12 @@ final class VenueRequests {
                 .withQuotes(quotes));
     }
 
-    void recordMassCancelAcceptance(FixRequest massCancel) {
-        massCancelRepeats.recordAcceptance(massCancel);
+    void recordMassCancelAcceptance(long requestId) {
+        massCancelRepeats.recordAcceptance(requestId);
+    }
+
+    void recordMassCancelAnswer(long requestId) {
+        massCancelRepeats.recordAnswer(requestId);
     }
 
     PagedTask recordMassCancelRelay(MassCancel massCancel) {
@@ -192,7 +196,7 @@ final class VenueRequests {
             }
             if (request.kind() == Kind.QUOTE_BATCH) {
                 quoteBatchHandler.accept(request);
-            } else if (request.isAcceptedMassCancel()) {
+            } else if (request.isAnsweredMassCancel()) {
                 massCancelRepeats.repeatMassCancel(request);
             } else if (stale && request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);

@@ -62,6 +62,30 @@ class RelayedMassCancelTest implements VenueSession {
         assertThat(sentRequests).map(Request::requestId).containsExactly(1L, 2L, 3L);
     }
 
+    @Test
+    void massCancelThatItsOwnSiteAcceptedKeepsItsAgeAndIsResentForItsAnswer() throws Exception {
+        runGateway(requests -> {
+            requests.sendMassCancel("accepted", null, null);
+            requests.recordMassCancelAcceptance(1);
+        });
+        Thread.sleep(20);
+
+        runGateway(RelayedMassCancelTest::resumeRequests);
+
+        Duration age = agesByRequestId.remove(1L);
+        assertThat(age).isGreaterThanOrEqualTo(Duration.ofMillis(19));
+        assertThat(sentRequests).containsExactly(MassCancel.ofAllInstruments(1));
+
+        runGateway(requests -> {
+            requests.recordMassCancelAcceptance(1);
+            requests.recordMassCancelAnswer(1);
+            resumeRequests(requests);
+        });
+
+        assertThat(agesByRequestId.get(1L)).isGreaterThanOrEqualTo(age);
+        assertThat(sentRequests).isEmpty();
+    }
+
     /** Without a relay, the session's own site may have refused the posting and run the mass cancel. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
