@@ -10,6 +10,6 @@
 
 **Cost.** The note for the title of an accounts file gives only its line.
 
-**Still open.** Another independent tester (a model) omitted one field, and mistyped one separator. The secret then lies in the column of the role or of a limit,
-and `CsvRow` quotes it as an invalid value. Nothing is loaded. No fix was attempted; the errors of an accounts file could name only the line and the column.
-`ReferenceFilesTest.errorForARowWithAMissingFieldOmitsItsSecret` is expected to fail.
+**A missing field or separator.** Another independent tester (a model) omitted one field, and mistyped one separator. The secret then lay in the column of the role, the name or a limit,
+and the error quoted it as an invalid value. The errors for the fields of an account now name only the line and the column
+(`ReferenceFilesTest.errorForARowWithAMissingFieldOmitsItsSecret`). A secret that stands alone in the `account` column of an otherwise valid row cannot be told from a name.

@@ -100,7 +100,7 @@ final class ReferenceFiles {
         Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
         List<String> notes = CsvFile.readRows(
                 file, List.of(ACCOUNT, ROLE), List.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns, row -> {
-                    AccountDefinition account = parseAccount(row);
+                    AccountDefinition account = parseAccount(row.withRedactedErrors());
                     if (accountsByName.put(account.name(), account) != null) {
                         throw new IllegalArgumentException("account " + account.name() + " is listed twice");
                     }
@@ -137,13 +137,16 @@ final class ReferenceFiles {
     }
 
     private static AccountDefinition parseAccount(CsvRow row) {
-        // A row with another separator is one value without a role. The error for its name would quote the secret.
-        var _ = row.getRequiredText(ROLE);
-        String name = Account.requireValidName(row.getRequiredText(ACCOUNT));
+        AccountRole role = row.getChoice(ROLE, ROLES);
+        String name = row.getRequiredText(ACCOUNT);
+        if (!Account.NAME.matcher(name).matches()) {
+            // The field may include the secret.
+            throw new IllegalArgumentException("account name does not match " + Account.NAME);
+        }
         String secret = row.hasValue(SECRET) ? Secrets.requireValidSecret(row.getText(SECRET)) : "";
         return new AccountDefinition(
                 name,
-                row.getChoice(ROLE, ROLES),
+                role,
                 secret,
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
                 parseLimit(row, MAX_RATE, Integer.MAX_VALUE));

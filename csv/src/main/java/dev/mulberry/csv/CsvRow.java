@@ -16,8 +16,13 @@ public final class CsvRow {
     private final CsvFile.Header header;
     private final long lineNumber;
     private final List<String> fields;
+    private final boolean redactsValues;
 
     CsvRow(CsvFile.Header header, long lineNumber, List<String> fields) {
+        this(header, lineNumber, fields, /* redactsValues= */ false);
+    }
+
+    private CsvRow(CsvFile.Header header, long lineNumber, List<String> fields, boolean redactsValues) {
         for (int index = header.columns().size(); index < fields.size(); index++) {
             if (!fields.get(index).isBlank()) {
                 throw new IllegalArgumentException("the row has " + fields.size() + " fields but the header has "
@@ -27,6 +32,12 @@ public final class CsvRow {
         this.header = header;
         this.lineNumber = lineNumber;
         this.fields = fields;
+        this.redactsValues = redactsValues;
+    }
+
+    /** Returns this row with getters whose errors omit the value. A missing field or separator moves a secret to another column. */
+    public CsvRow withRedactedErrors() {
+        return new CsvRow(header, lineNumber, fields, /* redactsValues= */ true);
     }
 
     public long getLineNumber() {
@@ -56,7 +67,7 @@ public final class CsvRow {
         String text = getRequiredText(column);
         try {
             return Long.parseLong(text);
-        } catch (NumberFormatException e) {
+        } catch (NumberFormatException _) {
             Matcher matcher = INTEGER_WITH_ZERO_FRACTION.matcher(text);
             if (matcher.matches()) {
                 return Long.parseLong(matcher.group(1));
@@ -65,7 +76,7 @@ public final class CsvRow {
                 return parseScientificInteger(column, text);
             }
             throw new IllegalArgumentException(
-                    column + " '" + text + "' is not a 64-bit integer without thousands separators", e);
+                    describeField(column) + " is not a 64-bit integer without thousands separators");
         }
     }
 
@@ -77,14 +88,14 @@ public final class CsvRow {
     public BigDecimal getDecimal(String column) {
         String text = getRequiredText(column);
         if (header.separator() != ';' && THOUSANDS_COMMA.matcher(text).matches()) {
-            throw new IllegalArgumentException(column + " '" + text + "' is ambiguous; write " + text.replace(',', '.')
+            throw new IllegalArgumentException(describeField(column) + " is ambiguous; write " + text.replace(',', '.')
                     + " or " + text.replace(",", ""));
         }
         try {
             return new BigDecimal(text.replace(',', '.'));
-        } catch (NumberFormatException e) {
+        } catch (NumberFormatException _) {
             throw new IllegalArgumentException(
-                    column + " '" + text + "' is not a decimal number without thousands separators", e);
+                    describeField(column) + " is not a decimal number without thousands separators");
         }
     }
 
@@ -96,7 +107,7 @@ public final class CsvRow {
                 return choice;
             }
         }
-        throw new IllegalArgumentException(column + " '" + text + "' is not one of " + choices);
+        throw new IllegalArgumentException(describeField(column) + " is not one of " + choices);
     }
 
     void requireNamedValues() {
@@ -126,12 +137,16 @@ public final class CsvRow {
         return field.replace('\u00a0', ' ').strip();
     }
 
+    private String describeField(String column) {
+        return redactsValues ? column : column + " '" + getText(column) + "'";
+    }
+
     /** A spreadsheet rounds 123456789012 to 1.23457E+11, so every digit must be present. */
-    private static long parseScientificInteger(String column, String text) {
+    private long parseScientificInteger(String column, String text) {
         BigDecimal value = new BigDecimal(text.replace(',', '.'));
         if (value.scale() < 0 || value.stripTrailingZeros().scale() > 0) {
             throw new IllegalArgumentException(
-                    column + " '" + text + "' is rounded or fractional; write all digits of the integer");
+                    describeField(column) + " is rounded or fractional; write all digits of the integer");
         }
         return value.longValueExact();
     }

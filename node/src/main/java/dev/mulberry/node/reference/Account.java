@@ -13,7 +13,7 @@ public record Account(
         int id, String name, AccountRole role, SecretHash secretHash, long maxQuantity, int maxRequestsPerSecond) {
     public static final int UNLIMITED = 0;
 
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+    public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
 
     public Account(int id, String name, AccountRole role, SecretHash secretHash) {
         this(id, name, role, secretHash, UNLIMITED, UNLIMITED);
