@@ -30,6 +30,9 @@ final class CancelForwarder {
     /** No copy of a mass cancel may be logged ahead of its account's tombstones: a third site could import it without them. */
     private final Set<Integer> accountIdsWithTombstones = new HashSet<>();
 
+    /** The accounts that stay in {@link #accountIdsWithTombstones} when the current scan of the pending cancels ends. */
+    private final Set<Integer> rescannedAccountIds = new HashSet<>();
+
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
@@ -110,15 +113,16 @@ final class CancelForwarder {
     void scanNextRows(long nowNanos) {
         if (!isScanningScopes) {
             if (scanCursor == 0) {
-                accountIdsWithTombstones.clear();
+                rescannedAccountIds.clear();
             }
             scanCursor =
                     shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
             isScanningScopes = scanCursor == 0;
-            hasAllCancels = isScanningScopes;
             if (!isScanningScopes) {
                 return;
             }
+            hasAllCancels = true;
+            accountIdsWithTombstones.retainAll(rescannedAccountIds);
         }
         scanCursor = shard.getEngine()
                 .scanPendingMassCancels(link.getSite(), scanCursor, SCAN_STEP_SCOPES, unsentMassCancels);
@@ -137,7 +141,10 @@ final class CancelForwarder {
             unsentCancels.stream()
                     .filter(cancel -> !shard.getEngine()
                             .hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId()))
-                    .forEach(cancel -> accountIdsWithTombstones.add(cancel.accountId()));
+                    .forEach(cancel -> {
+                        accountIdsWithTombstones.add(cancel.accountId());
+                        rescannedAccountIds.add(cancel.accountId());
+                    });
             sender.sendEarlyCancels(destination, unsentCancels);
             unsentCancels.clear();
         }

@@ -14,7 +14,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlyCancelTest {
     private static final long RESTING_ORDER_ID = 999_999;
@@ -170,7 +169,6 @@ class EarlyCancelTest {
     }
 
     @Test
-    @ExpectedToFail("No mass cancel is sent ahead while the pending cancels are scanned again")
     void massCancelIsSentAheadDuringARescan() {
         sites.postOffer(A, 900);
         setAllClockOffsets(Duration.ofMinutes(5));
