@@ -12,4 +12,9 @@ because a posting could otherwise be held for a copy that never comes.
 
 **Test.** `UnloggedMassCancelTest.importedPostingFillsOnlyIfTheMassCancelSparesIt`. **Cost.** Rules version 5, and one row per scope with such a copy.
 
-**Open.** Once a client repeats the latest such mass cancel at that site, an earlier one no longer stops imported postings. A test in `EarlierUnloggedMassCancelTest` is expected to fail.
+**One per scope was not enough.** Once a client had repeated the latest such mass cancel at that site, an earlier one no longer stopped imported postings.
+`AwaitedMassCancels` now has a row for each, ordered by acceptance within its scope, and removes it when the site applies a copy.
+
+A shard keeps 32,768 such rows, about 2 MB, and beyond that one more per scope: a scope's next mass cancel then replaces its latest, as it always did before.
+
+**Test.** `EarlierUnloggedMassCancelTest`.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site b has applied two mass cancels of one scope without logging a copy, and then imports a posting that they cover. */
 class EarlierUnloggedMassCancelTest extends ThreeSiteFixture {
@@ -18,13 +17,7 @@ class EarlierUnloggedMassCancelTest extends ThreeSiteFixture {
         venue.setIsolated(a.site, true);
         b.buy(ORDER_ID, TimeInForce.DAY, 5);
         for (long requestId = LATEST_CANCEL_ID - 1; requestId <= LATEST_CANCEL_ID; requestId++) {
-            a.commit(a.commands.writeMassCancel(DEALER, requestId, ALL_INSTRUMENTS));
-            b.commit(b.commands.writeEarlyMassCancel(new PendingMassCancel(
-                    DEALER,
-                    requestId,
-                    ALL_INSTRUMENTS,
-                    a.engine.getLastTimestamp(a.site),
-                    /* followsTombstone= */ true)));
+            sendMassCancelAhead(requestId);
         }
     }
 
@@ -33,12 +26,27 @@ class EarlierUnloggedMassCancelTest extends ThreeSiteFixture {
         assertPostingEndsWithoutFill();
     }
 
-    @ExpectedToFail("only the latest unlogged mass cancel of a scope is applied to imported postings")
     @Test
     void importedPostingDoesNotFillAfterALocalRepeatOfTheLatestMassCancel() {
         b.commit(b.commands.writeMassCancel(DEALER, LATEST_CANCEL_ID, ALL_INSTRUMENTS));
 
         assertPostingEndsWithoutFill();
+    }
+
+    @Test
+    void importedPostingDoesNotFillAfterMoreMassCancelsThanTheSiteKeeps() {
+        venue.advance(2000);
+        for (int index = 1; index <= 33_000; index++) {
+            sendMassCancelAhead(ORDER_ID + index);
+        }
+
+        assertPostingEndsWithoutFill();
+    }
+
+    private void sendMassCancelAhead(long requestId) {
+        a.commit(a.commands.writeMassCancel(DEALER, requestId, ALL_INSTRUMENTS));
+        b.commit(b.commands.writeEarlyMassCancel(new PendingMassCancel(
+                DEALER, requestId, ALL_INSTRUMENTS, a.engine.getLastTimestamp(a.site), /* followsTombstone= */ true)));
     }
 
     private void assertPostingEndsWithoutFill() {

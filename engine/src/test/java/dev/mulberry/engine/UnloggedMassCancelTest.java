@@ -131,7 +131,6 @@ class UnloggedMassCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("Only a logged copy identifies a repeat")
     void repeatWithoutAnAgeSparesALaterOrder() {
         sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
         venue.advance(2000);
@@ -141,6 +140,54 @@ class UnloggedMassCancelTest extends ThreeSiteFixture {
         healSite(a);
 
         assertThat(b.findEvents(EventType.ORDER_CANCELLED)).isEmpty();
+        assertThat(b.engine.getWaitingOrderCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, -2, 1", "false, -2, 1", "true, 500, 0", "false, 500, 0"})
+    void repeatOfAnEarlierMassCancelSparesALaterOrder(boolean isStamping, long ageMillis, int expectedDuplicateCount) {
+        for (int index = 0; index < 20; index++) {
+            sendMassCancelAhead(TRADER, CANCEL_ID + index, ALL_INSTRUMENTS);
+        }
+        venue.advance(2000);
+        b.buy(REQUEST_ID, TimeInForce.DAY, 5);
+        b.restartFromSnapshot();
+
+        b.stamping = isStamping;
+        b.commit(b.commands.writeMassCancel(
+                TRADER, CANCEL_ID, ALL_INSTRUMENTS, /* afterReconnection= */ false, ageMillis));
+        venue.advance(500);
+        b.stamping = true;
+        b.commit(0);
+        healSite(a);
+
+        assertThat(b.engine.getWaitingOrderCount()).isOne();
+        assertThat(b.duplicateIndexes).hasSize(expectedDuplicateCount);
+    }
+
+    @Test
+    void repeatEndsAnOrderAtTheThirdSiteAlthoughTheFirstIsLost() {
+        c.buy(REQUEST_ID, TimeInForce.DAY, 5);
+        sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
+        venue.advance(2000);
+
+        b.commit(b.commands.writeMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS));
+        retireSite(a, b);
+
+        assertThat(c.engine.getWaitingOrderCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatThatTheThirdSiteSendsAheadSparesALaterOrder(boolean followsTombstone) {
+        sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
+        venue.advance(2000);
+        b.buy(REQUEST_ID, TimeInForce.DAY, 5);
+
+        c.commit(c.commands.writeMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS));
+        b.commit(b.commands.writeEarlyMassCancel(new PendingMassCancel(
+                TRADER, CANCEL_ID, ALL_INSTRUMENTS, c.engine.getLastTimestamp(c.site), followsTombstone)));
+
         assertThat(b.engine.getWaitingOrderCount()).isOne();
     }
 

@@ -69,8 +69,8 @@ public final class Lifecycle {
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
-        massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels);
-        awaitedMassCancels = new AwaitedMassCancels(state, massCancels);
+        awaitedMassCancels = new AwaitedMassCancels(state);
+        massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels, awaitedMassCancels);
         closes = new VenueCloses(state, log, sweep);
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
@@ -157,20 +157,22 @@ public final class Lifecycle {
             return;
         }
         request.reset(accountId, requestId, instrumentId, 0);
+        long earliestTimestamp = Math.min(acceptanceTimestamp, awaitedMassCancels.findAcceptanceTimestamp(request));
         if (followsTombstone) {
-            massCancels.coverBeforeImport(request, acceptanceTimestamp);
+            massCancels.coverBeforeImport(request, earliestTimestamp);
         } else if (log.canAppend() && deferredCancels.getCount() == 0) {
-            massCancels.logEarlyCopy(request, acceptanceTimestamp);
+            massCancels.logEarlyCopy(request, earliestTimestamp);
         } else if (deferredCancels.getCount() < state.settings().maxLiveRows()) {
-            deferredCancels.appendEarlyMassCancel(request, acceptanceTimestamp);
+            deferredCancels.appendEarlyMassCancel(request, earliestTimestamp);
         }
-        awaitedMassCancels.addMassCancel(request, acceptanceTimestamp);
+        if (massCancels.needsEarlyCopy(accountId, requestId, instrumentId)) {
+            awaitedMassCancels.addMassCancel(request, earliestTimestamp);
+        }
     }
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
         massCancels.onImportedEvent(origin, event);
-        awaitedMassCancels.onImportedEvent(event);
         closes.onImportedEvent(origin, event);
         operatorCutoffs.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.request;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
@@ -43,13 +44,16 @@ public final class MassCancels {
     private final WithdrawalSweep sweep;
     private final Rules3MassCancels rules3MassCancels;
     private final DeferredCancels deferredCancels;
+    private final AwaitedMassCancels awaitedMassCancels;
+    private final Request awaitedRequest = new Request();
 
     MassCancels(
             ShardState state,
             EventLog log,
             WithdrawalSweep sweep,
             Rules3MassCancels rules3MassCancels,
-            DeferredCancels deferredCancels) {
+            DeferredCancels deferredCancels,
+            AwaitedMassCancels awaitedMassCancels) {
         this.state = state;
         withdrawals = state.withdrawals();
         scopes = withdrawals.getScopes();
@@ -58,6 +62,7 @@ public final class MassCancels {
         this.sweep = sweep;
         this.rules3MassCancels = rules3MassCancels;
         this.deferredCancels = deferredCancels;
+        this.awaitedMassCancels = awaitedMassCancels;
     }
 
     /** Returns whether this site has applied {@code request}, however long ago. */
@@ -67,13 +72,18 @@ public final class MassCancels {
                 || isApplied(request.accountId, request.requestId, ALL_INSTRUMENTS);
     }
 
+    /** Returns whether {@code request} was sent ahead to this site, which has logged no copy. */
+    boolean isAwaited(Request request) {
+        return awaitedMassCancels.findAcceptanceTimestamp(request) != AwaitedMassCancels.ABSENT;
+    }
+
     /** Returns whether {@code request} may be a first copy that its own relayed copy has overtaken, and so is no reuse of its id. */
     boolean mayBeOvertaken(Request request) {
-
-        return scopes.isRemoteAndAcceptedAfter(
-                scopes.findScope(request.accountId, request.instrumentId),
-                request.requestId,
-                readHybridTime() - MAX_COPY_DELAY_NANOS);
+        long minTimestamp = readHybridTime() - MAX_COPY_DELAY_NANOS;
+        return isAwaited(request)
+                ? awaitedMassCancels.findAcceptanceTimestamp(request) > minTimestamp
+                : scopes.isRemoteAndAcceptedAfter(
+                        scopes.findScope(request.accountId, request.instrumentId), request.requestId, minTimestamp);
     }
 
     /** Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be wrong. */
@@ -90,6 +100,10 @@ public final class MassCancels {
             withdrawKnownRows(request.accountId);
             logWithdrawal(request.accountId);
         } else if (!isRepeat(request)) {
+            if (isAwaited(request)) {
+                request.ageMillis = Math.max(
+                        request.ageMillis, computeAgeMillis(awaitedMassCancels.findAcceptanceTimestamp(request)));
+            }
             logRequest(request, afterReconnection);
         }
     }
@@ -106,7 +120,7 @@ public final class MassCancels {
 
     /** Logs another site's mass cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
     void logEarlyCopy(Request request, long acceptanceTimestamp) {
-        request.ageMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, readHybridTime() - acceptanceTimestamp));
+        request.ageMillis = computeAgeMillis(acceptanceTimestamp);
         logEarlyCopy(request);
     }
 
@@ -226,6 +240,10 @@ public final class MassCancels {
                 || ids.containsId(accountId, requestId, instrumentId);
     }
 
+    private long computeAgeMillis(long acceptanceTimestamp) {
+        return TimeUnit.NANOSECONDS.toMillis(Math.max(0, readHybridTime() - acceptanceTimestamp));
+    }
+
     private long readHybridTime() {
         return Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos());
     }
@@ -274,6 +292,7 @@ public final class MassCancels {
             scopes.addMassCancel(scope, origin, requestId, ageMillis);
         }
         ids.addId(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
+        awaitedMassCancels.removeMassCancel(scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope));
     }
 
     /** A session that outlives an upgrade repeats a mass cancel of the older rules, which keeps its meaning. */
@@ -304,9 +323,7 @@ public final class MassCancels {
     /** The posting's own site may be lost before it learns of the mass cancel or the disable. */
     private void onImportedPosting(int origin, Event posted) {
         int accountId = posted.getAccountId();
-        if (scopes.mayCoverTimestamp(posted.getTimestamp())
-                && (coverLastEvent(scopes.findScope(accountId, posted.getInstrumentId()), origin)
-                        || coverLastEvent(scopes.findScope(accountId, ALL_INSTRUMENTS), origin))) {
+        if (scopes.mayCoverTimestamp(posted.getTimestamp()) && coverByLoggedMassCancels(origin, posted)) {
             sweep.startSweep(accountId);
         }
         if (state.controls().getInstruments().isDelisted(posted.getInstrumentId())) {
@@ -315,6 +332,28 @@ public final class MassCancels {
         if (state.controls().isDisabled(accountId)
                 && state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
             withdrawKnownRows(accountId);
+        }
+        coverByAwaitedMassCancel(posted, posted.getInstrumentId());
+        coverByAwaitedMassCancel(posted, ALL_INSTRUMENTS);
+    }
+
+    /** Both scopes must cover the posting, because the instrument's cut-off may be provisional. */
+    private boolean coverByLoggedMassCancels(int origin, Event posted) {
+        boolean isCovered = coverLastEvent(scopes.findScope(posted.getAccountId(), posted.getInstrumentId()), origin);
+        if (!isCovered || datesFromEarliestCopy()) {
+            isCovered |= coverLastEvent(scopes.findScope(posted.getAccountId(), ALL_INSTRUMENTS), origin);
+        }
+        return isCovered;
+    }
+
+    /** A posting whose site had a copy is imported after that copy, when the mass cancel is no longer awaited. */
+    private void coverByAwaitedMassCancel(Event posted, int instrumentId) {
+        int row = awaitedMassCancels.findCoveringRow(posted.getAccountId(), instrumentId, posted.getTimestamp());
+        if (row != NO_ROW) {
+            coverBeforeImport(
+                    awaitedRequest.reset(
+                            posted.getAccountId(), awaitedMassCancels.getMassCancelId(row), instrumentId, 0),
+                    awaitedMassCancels.getAcceptanceTimestamp(row));
         }
     }
 }

@@ -216,15 +216,19 @@ public final class RequestIntake {
 
     private void runMassCancel(boolean afterReconnection, boolean isFirstCopy) {
         MassCancels massCancels = lifecycle.getMassCancels();
-        boolean needsNoEvent = hasWithdrawalRules() && massCancels.isRepeat(request);
         if (massCancels.mayBeEvicted(request)) {
             refuseRequest(Reason.REQUEST_ID_REUSED);
-        } else if (needsNoEvent || lifecycle.getDeferredCancels().containsMassCancel(request)) {
-            if (isFirstCopy || !massCancels.mayBeOvertaken(request)) {
-                listener.onDuplicate(
-                        request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
-            }
-        } else if (log.canAppend()) {
+            return;
+        }
+        boolean needsNoEvent = (hasWithdrawalRules() && massCancels.isRepeat(request))
+                || lifecycle.getDeferredCancels().containsMassCancel(request);
+        if ((needsNoEvent || massCancels.isAwaited(request)) && (isFirstCopy || !massCancels.mayBeOvertaken(request))) {
+            listener.onDuplicate(request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
+        }
+        if (needsNoEvent) {
+            return;
+        }
+        if (log.canAppend()) {
             massCancels.acceptRequest(request, afterReconnection);
         } else if (hasWithdrawalRules() && request.requestId == MassCancels.UNSOLICITED) {
             massCancels.withdrawKnownRows(request.accountId);
