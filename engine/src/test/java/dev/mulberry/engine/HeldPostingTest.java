@@ -123,7 +123,6 @@ class HeldPostingTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("The first undecided scope blocks the others until its whole account is swept")
     void continuousSweepOfAnotherAccountDoesNotPostponeTheDecision() {
         int otherDealer = DEALER + 100;
         for (int index = 1; index <= 20_000; index++) {
@@ -146,6 +145,22 @@ class HeldPostingTest extends ThreeSiteFixture {
 
         assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(2);
         assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
+    }
+
+    @Test
+    void importedPostingDoesNotResumeIfAMassCancelOfTheOtherScopeCoversIt() {
+        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, INSTRUMENT));
+        venue.advance(5000);
+        c.offer(CANCEL_ID + 1, 90);
+        b.commit(b.commands.writeMassCancel(DEALER, CANCEL_ID, INSTRUMENT));
+        cancelAll(b, CANCEL_ID + 2);
+
+        b.importFrom(c);
+        c.importFrom(a);
+        b.importFrom(a);
+        b.importFrom(c);
+
+        assertThat(b.buyLocally(1, 5)).isZero();
     }
 
     @Test

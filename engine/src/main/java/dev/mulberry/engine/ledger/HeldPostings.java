@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
 import dev.mulberry.engine.state.RowQueue;
@@ -16,8 +17,11 @@ public final class HeldPostings {
     private final Withdrawals withdrawals;
     private final CancelScopes scopes;
 
-    /** Has each scope at most once. */
+    /** The scopes that wait for other sites. A scope has at most one row in the two queues. */
     private final RowQueue undecidedScopes;
+
+    /** The scopes that wait only for the sweep of their account. They are reviewed in turn, because an account can prolong its sweep. */
+    private final RowQueue decidableScopes;
 
     public HeldPostings(ShardState state) {
         postings = state.postings();
@@ -26,6 +30,7 @@ public final class HeldPostings {
         withdrawals = state.withdrawals();
         scopes = withdrawals.getScopes();
         undecidedScopes = new RowQueue(state.store(), "heldPostings.undecidedScopes", 1);
+        decidableScopes = new RowQueue(state.store(), "heldPostings.decidableScopes", 1);
     }
 
     /** Holds {@code posting}, and returns true, if each mass cancel that covers it does so provisionally and has an earlier id. */
@@ -54,35 +59,42 @@ public final class HeldPostings {
         }
     }
 
-    /** The account's sweep must have ended, so that a decision spares only held postings. */
-    public boolean hasDecidableScope() {
+    /** Returns whether {@link #decideNextScope} has work. */
+    public boolean hasScopeToReview() {
+        return !decidableScopes.isEmpty() || mustMoveFirstScope();
+    }
+
+    /** Reviews the first scope of each queue. Returns the scope that it has decided, whose account needs a sweep, or {@code NO_ROW}. */
+    public int decideNextScope() {
+        if (mustMoveFirstScope()) {
+            requeueScope((int) undecidedScopes.removeHead());
+        }
+        if (decidableScopes.isEmpty()) {
+            return NO_ROW;
+        }
+        int scope = (int) decidableScopes.removeHead();
+        // The account's sweep must have ended, so that a decision spares only held postings.
+        if (!scopes.isDecidable(scope) || withdrawals.isUnswept(scopes.getAccountId(scope))) {
+            requeueScope(scope);
+            return NO_ROW;
+        }
+        scopes.setQueued(scope, false);
+        scopes.finalizeCutoffs(scope);
+        return scope;
+    }
+
+    /** A postponed scope waits for a later mass cancel than the one that queued it, and must not block the other scopes. */
+    private boolean mustMoveFirstScope() {
         if (undecidedScopes.isEmpty()) {
             return false;
         }
         int scope = undecidedScopes.getInt(undecidedScopes.getHead(), 0);
-        return scopes.isDecidable(scope) && !withdrawals.isUnswept(scopes.getAccountId(scope));
+        return scopes.isDecidable(scope) || scopes.isPostponed(scope);
     }
 
-    /** Decides the scope that {@link #hasDecidableScope} has found, and returns its account, which needs a sweep. */
-    public int decideScope() {
-        int scope = (int) undecidedScopes.removeHead();
-        scopes.setQueued(scope, false);
-        scopes.finalizeCutoffs(scope);
-        return scopes.getAccountId(scope);
-    }
-
-    /** Returns whether the first scope waits for a later mass cancel than the one that queued it. */
-    public boolean hasPostponedScope() {
-        return !undecidedScopes.isEmpty() && scopes.isPostponed(undecidedScopes.getInt(undecidedScopes.getHead(), 0));
-    }
-
-    /** Moves a postponed scope to the end of the queue, so that one account's mass cancels cannot block the other scopes. */
-    public void requeuePostponedScope() {
-        if (hasPostponedScope()) {
-            int scope = (int) undecidedScopes.removeHead();
-            scopes.setQueued(scope, true);
-            undecidedScopes.append(scope);
-        }
+    private void requeueScope(int scope) {
+        scopes.setQueued(scope, true);
+        (scopes.isDecidable(scope) ? decidableScopes : undecidedScopes).append(scope);
     }
 
     private void awaitDecision(int scope, int posting) {

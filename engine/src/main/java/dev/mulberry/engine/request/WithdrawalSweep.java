@@ -2,7 +2,6 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
-import dev.mulberry.engine.ledger.HeldPostings;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -62,21 +61,18 @@ final class WithdrawalSweep {
 
     /** Returns the shard time from which {@link #runStep} has work. */
     long getNextStepNanos() {
-        HeldPostings held = rows.getHeldPostings();
-        return accountQueue.isEmpty() && !held.hasDecidableScope() && !held.hasPostponedScope()
-                ? rows.getNextTimeoutNanos()
-                : 0;
+        return accountQueue.isEmpty() && !rows.getHeldPostings().hasScopeToReview() ? rows.getNextTimeoutNanos() : 0;
     }
 
     void runStep() {
         if (rows.cancelOverduePosting()) {
             return;
         }
-        if (rows.getHeldPostings().hasDecidableScope()) {
-            startSweep(rows.getHeldPostings().decideScope());
+        int decidedScope = rows.getHeldPostings().decideNextScope();
+        if (decidedScope != NO_ROW) {
+            startSweep(withdrawals.getScopes().getAccountId(decidedScope));
             return;
         }
-        rows.getHeldPostings().requeuePostponedScope();
         if (accountQueue.isEmpty()) {
             return;
         }
