@@ -2,7 +2,7 @@
 
 **Found by** the simulator, at seed 262 on 2e427508 and on 7188e8b4. Site c, over 20 s behind, cancelled a posting under a mass cancel that the posting's site had logged before it.
 
-**Cause.** Site c had logged its own copy, [merged it](early-mass-cancel-burst.md), and evicted its id from `MassCancelIds`. It then took the imported original for a new mass cancel.
+**Cause.** Site c had logged its own copy, [merged it](mass-cancel-burst-ends-next-posting.md), and evicted its id from `MassCancelIds`. It then took the imported original for a new mass cancel.
 The merged row never learnt that the other site had applied it, and covered that site's next second. The second run also covered c's own next second.
 It takes nine mass cancels of one scope, and 32,768 in the shard between the two copies; the simulator keeps 256.
 
