@@ -9,6 +9,7 @@ import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,32 @@ class GatheringTest extends ThreeSiteFixture {
 
         assertThat(a.findLastAnswer(2).getReason()).isEqualTo(Reason.NO_LOCAL_QUOTA);
         assertThat(a.findLastAnswer(3).getReason()).isEqualTo(Reason.SOLD_OUT);
+    }
+
+    @Test
+    void newOrderYieldsOnlyToQueuedOrdersThatPrecedeIt() {
+        a.offer(9, PRICE + 1, 9000, 0);
+        offerEverywhere(a, 30);
+        a.buy(2, TimeInForce.IOC, 10_000);
+
+        for (long requestId = 3; requestId <= 5; requestId++) {
+            a.commit(a.commands.writeOrder(
+                    TRADER,
+                    requestId,
+                    TestSite.INSTRUMENT,
+                    Side.BUY,
+                    TimeInForce.FOK,
+                    PRICE + 1,
+                    4000,
+                    0,
+                    2000,
+                    /* priceProtectionBps= */ 10_000));
+        }
+
+        assertThat(a.findAnswerTypes(3)).containsExactly(EventType.ORDER_QUEUED);
+        assertThat(a.findAnswerTypes(5)).containsExactly(EventType.ORDER_EXPIRED);
+        venue.advance(2000);
+        assertThat(a.sumFills(3) + a.sumFills(4)).isEqualTo(8000);
     }
 
     @Test

@@ -211,6 +211,20 @@ public final class WaitingOrders extends RequestRows {
         return getBookTotal(book, BOOK_QUEUED_QUANTITY);
     }
 
+    /** Returns the part of that quantity which precedes the new {@code order}, or all of it if a short walk cannot tell. */
+    public long sumQueuedQuantityAhead(Order order) {
+        long quantity = 0;
+        int row = findBest(order.getBook());
+        for (int visitedCount = 0; row != NO_ROW && getLimitRank(row) >= order.getLimitRank(); visitedCount++) {
+            if (visitedCount == SearchLimit.SHORT_WALK_ROWS) {
+                return getQueuedQuantity(order.getBook());
+            }
+            quantity += isResting(row) ? 0 : getRemaining(row);
+            row = findNextInBook(row);
+        }
+        return quantity;
+    }
+
     public boolean hasRestingOrders(int book) {
         return getBookTotal(book, BOOK_RESTING_COUNT) > 0;
     }

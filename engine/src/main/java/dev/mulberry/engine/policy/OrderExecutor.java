@@ -38,6 +38,9 @@ final class OrderExecutor {
     /** Earlier rules also release the reserve at prices that the order's protection excludes, and do so without end. */
     private static final int PROTECTED_RELEASE_RULES_VERSION = 5;
 
+    /** Under earlier rules a new order yields to every queued order of its book, even to one with a lower limit rank. */
+    private static final int PRICED_QUEUE_RULES_VERSION = 5;
+
     /** What an attempt leaves to do. */
     private enum Outcome {
         FILLED,
@@ -180,7 +183,8 @@ final class OrderExecutor {
             if (row != NO_ROW && hasCurrentTimer(row)) {
                 return Outcome.KEEP_WAITING;
             }
-            boolean planned = requester.planRequest(order, quantityAhead, discount, awaitsBetterPrice);
+            boolean planned = requester.planRequest(order, quantityAhead, discount, awaitsBetterPrice)
+                    || (row == NO_ROW && planByPriority(order, quantityAhead, discount));
             if (search.needsLongSearch()) {
                 return Outcome.SUSPENDED;
             }
@@ -199,6 +203,19 @@ final class OrderExecutor {
             case SUSPENDED -> Outcome.SUSPENDED;
             case OVER_LIMIT -> Outcome.OVER_LIMIT;
         };
+    }
+
+    /** Plans again for a new order for which {@code queuedQuantity} leaves too little, counting only the orders that precede it. */
+    private boolean planByPriority(Order order, long queuedQuantity, Discount discount) {
+        if (queuedQuantity == 0
+                || awaitsBetterPrice
+                || search.isReached()
+                || state.controls().getRulesVersion() < PRICED_QUEUE_RULES_VERSION) {
+            return false;
+        }
+        long quantityAhead = orders.sumQueuedQuantityAhead(order);
+        return quantityAhead < queuedQuantity
+                && requester.planRequest(order, quantityAhead, discount, /* awaitsBetterPrice= */ false);
     }
 
     /** A resting order's timer can be seconds away, so it does not stand for a request for the better price. */
