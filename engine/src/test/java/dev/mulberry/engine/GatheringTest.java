@@ -62,6 +62,18 @@ class GatheringTest extends ThreeSiteFixture {
     }
 
     @Test
+    void orderThatReachesItsMinimumWithoutPriceProtectionGathersItsRemainder() {
+        a.offer(9, PRICE + 1, 100, 100);
+        offerEverywhere(a, 60);
+
+        a.commit(a.commands.writeOrder(
+                TRADER, 2, TestSite.INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE + 1, 140, 80, 2000));
+        venue.advance(2000);
+
+        assertThat(a.sumFills(2)).isEqualTo(140);
+    }
+
+    @Test
     void queuedOrderExpiresAtItsQuotaWait() {
         offerEverywhere(a, 30);
         venue.setCut(0, 1, true);

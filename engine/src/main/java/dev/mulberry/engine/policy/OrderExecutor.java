@@ -41,6 +41,9 @@ final class OrderExecutor {
     /** Under earlier rules a new order yields to every queued order of its book, even to one with a lower limit rank. */
     private static final int PRICED_QUEUE_RULES_VERSION = 5;
 
+    /** Under earlier rules the remainder of a match without price protection requests no quota. */
+    private static final int REMAINDER_PLAN_RULES_VERSION = 5;
+
     /** What an attempt leaves to do. */
     private enum Outcome {
         FILLED,
@@ -183,8 +186,7 @@ final class OrderExecutor {
             if (row != NO_ROW && hasCurrentTimer(row)) {
                 return Outcome.KEEP_WAITING;
             }
-            boolean planned = requester.planRequest(order, quantityAhead, discount, awaitsBetterPrice)
-                    || (row == NO_ROW && planByPriority(order, quantityAhead, discount));
+            boolean planned = planRequest(order, row, quantityAhead, discount);
             if (search.needsLongSearch()) {
                 return Outcome.SUSPENDED;
             }
@@ -192,7 +194,16 @@ final class OrderExecutor {
                 return Outcome.REQUEST_PLANNED;
             }
             if (awaitsBetterPrice) {
+                long requiredBefore = order.getRequiredQuantity();
                 result = matchOrder(order, /* isProtected= */ false);
+                // An order that has now reached its minimum can use quota that was too little before.
+                if (result == MatchResult.COMPLETE
+                        && order.getRemaining() > 0
+                        && order.getRequiredQuantity() < requiredBefore
+                        && state.controls().getRulesVersion() >= REMAINDER_PLAN_RULES_VERSION
+                        && planRequest(order, row, quantityAhead, discount)) {
+                    return search.needsLongSearch() ? Outcome.SUSPENDED : Outcome.REQUEST_PLANNED;
+                }
             }
         }
         if (order.getRemaining() == 0) {
@@ -203,6 +214,11 @@ final class OrderExecutor {
             case SUSPENDED -> Outcome.SUSPENDED;
             case OVER_LIMIT -> Outcome.OVER_LIMIT;
         };
+    }
+
+    private boolean planRequest(Order order, int row, long quantityAhead, Discount discount) {
+        return requester.planRequest(order, quantityAhead, discount, awaitsBetterPrice)
+                || (row == NO_ROW && planByPriority(order, quantityAhead, discount));
     }
 
     /** Plans again for a new order for which {@code queuedQuantity} leaves too little, counting only the orders that precede it. */
