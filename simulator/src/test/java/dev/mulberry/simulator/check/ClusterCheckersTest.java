@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Fires the rules that read a running cluster, with a command that no client sent or one that differs from its record. */
+/** Fires the rules that read a running cluster, with a planted command or event, or a command that differs from its record. */
 class ClusterCheckersTest {
     private final Simulation simulation = Simulation.start(ClusterSettings.DEFAULT);
 
@@ -43,6 +47,30 @@ class ClusterCheckersTest {
         skipCancellationOfPostings(/* argumentAtC= */ "cancel-postings");
 
         assertThat(fillAtSiteC()).isEqualTo(1);
+    }
+
+    @Test
+    void fillOfAPostingThatWasStoppedAtARetirementIsCaught() {
+        SimulatedClient dealer = simulation.connectDealer("a");
+        var posting = simulation.awaitOutcome(dealer.offer(90));
+        simulation.getNetwork().dropMessages(Links.around("a"));
+        simulation.awaitAnswer(dealer.cancel(posting));
+        StoppedPostingChecker checker = new StoppedPostingChecker();
+        TimestampChecker.ViewKey view = new TimestampChecker.ViewKey(0, 0, 0);
+        List<CommittedEvent> events = List.copyOf(simulation.getCommittedLogs().getEvents());
+        events.forEach(committed -> checker.checkCommit(view, committed));
+        checker.recordApplication(
+                view,
+                new Event().reset(EventType.SITE_RETIRED),
+                simulation.awaitLeader("a", 0).getShard(0).getEngine());
+
+        Event fill = new Event()
+                .reset(EventType.FILL)
+                .set(EventField.POSTING_ACCOUNT_ID, posting.getAccountId())
+                .set(EventField.POSTING_REQUEST_ID, posting.getRequest().requestId());
+        assertThatThrownBy(() -> checker.checkCommit(
+                        view, new CommittedEvent(events.getLast().id(), 0, fill)))
+                .hasMessageContaining("had stopped for a cancel");
     }
 
     /** Site c misses a resume and a close at site a, and ends its own close 500 ms after that one. */
