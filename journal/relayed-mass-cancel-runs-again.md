@@ -19,6 +19,10 @@ Storing the time before the relay, or taking it from the request id, only moves 
 The site [holds](mass-cancel-repeat-without-age.md) newer postings with later ids until the heal, so what it ends wrongly is other sessions' orders, and their postings with other ids.
 A test in `RelayedMassCancelTest` that is expected to fail shows it.
 
+Three more designs were examined, and not built. Storing an acceptance that arrives after the client's disconnect saves only the few milliseconds until the venue session closes; the answer is in flight for half a round trip.
+Keeping that session open until the answer would postpone cancel-on-disconnect. Asking the other sites at the next logon makes a cancel wait for sites that may be unreachable,
+although cancels are always accepted locally; and with a timeout, the two runs are equal again.
+
 The simulator did not count a relayed acceptance as one, and so took the new ages for overstated deferrals in seeds 730,106, 730,113 and 730,252.
 
 **Test.** `CancelRelayTest.originalsOfARelayedMassCancelCarryItsAgeAndNameTheEarlierOrders`. **Cost.** Nothing.

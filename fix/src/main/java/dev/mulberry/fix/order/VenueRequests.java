@@ -323,7 +323,9 @@ final class VenueRequests {
         if (unacknowledgedIds.add(request.requestId())) {
             memory.chargeBytes(REQUEST_HEAP_BYTES);
         }
-        commit.deferOutput(() -> venue.send(request, age));
+        // A slow disk or a pause of this process can delay the commit for any time.
+        long startNanos = System.nanoTime();
+        commit.deferOutput(() -> venue.send(request, age.plusNanos(System.nanoTime() - startNanos)));
     }
 
     /** The stored id keeps ids rising if the clock was set back during a restart. */

@@ -89,8 +89,17 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     void receiveRequest(String type, String fields) {
-        runStep(() -> orderEntry.onOrderMessage(
-                parseMessage(type, fields + (type.equals("H") ? "" : "|60=20300102-03:04:05"))));
+        runStep(() -> translateRequest(type, fields));
+    }
+
+    /** Like {@link #receiveRequest}, with a stall of at least {@code stall} between the step and its commit. */
+    void receiveRequestAndStall(String type, String fields, Duration stall) {
+        runStep(() -> {
+            translateRequest(type, fields);
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, stall.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        });
     }
 
     void receiveQuote(String type, String fields) {
@@ -180,6 +189,10 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private void translateRequest(String type, String fields) {
+        orderEntry.onOrderMessage(parseMessage(type, fields + (type.equals("H") ? "" : "|60=20300102-03:04:05")));
     }
 
     private void logOn() throws IOException {

@@ -35,6 +35,14 @@ class RequestAgeTest extends OrderEntryTestBase {
     }
 
     @Test
+    void theWaitForTheCommitCounts() {
+        session.receiveRequestAndStall("D", SENT_20_SECONDS_AGO + "11=order|" + TERMS, Duration.ofMillis(200));
+
+        session.takeRequest(Order.class);
+        assertThat(session.getLastSentAge()).isGreaterThanOrEqualTo(Duration.ofMillis(20_200));
+    }
+
+    @Test
     void aReplacementHasTheAgeOfItsReplace() {
         session.receiveRequest("D", "11=order|" + TERMS);
         session.deliverReport(session.takeRequest(Order.class), ReportType.RESTING);
