@@ -11,6 +11,7 @@ then expired at once as `NO_LOCAL_QUOTA`, and the 9,000 stayed unsold.
 only those was rejected without a trial: both orders would ask the same peer, and one would need a second round trip.
 
 **Limit.** The walk visits 32 orders. With more waiting orders ahead, all queued ones still count. An exact sum needs a sum tree over the waiting orders.
+That case is open: `GatheringTest.newOrderIsQueuedBehind33Orders` is expected to fail.
 
 **Test.** `GatheringTest.newOrderYieldsOnlyToQueuedOrdersThatPrecedeIt`.
 

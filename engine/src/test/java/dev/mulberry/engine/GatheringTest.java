@@ -12,6 +12,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatheringTest extends ThreeSiteFixture {
     @Test
@@ -42,23 +43,26 @@ class GatheringTest extends ThreeSiteFixture {
         a.buy(2, TimeInForce.IOC, 10_000);
 
         for (long requestId = 3; requestId <= 5; requestId++) {
-            a.commit(a.commands.writeOrder(
-                    TRADER,
-                    requestId,
-                    TestSite.INSTRUMENT,
-                    Side.BUY,
-                    TimeInForce.FOK,
-                    PRICE + 1,
-                    4000,
-                    0,
-                    2000,
-                    /* priceProtectionBps= */ 10_000));
+            buyAtHigherLimit(requestId, 4000);
         }
 
         assertThat(a.findAnswerTypes(3)).containsExactly(EventType.ORDER_QUEUED);
         assertThat(a.findAnswerTypes(5)).containsExactly(EventType.ORDER_EXPIRED);
         venue.advance(2000);
         assertThat(a.sumFills(3) + a.sumFills(4)).isEqualTo(8000);
+    }
+
+    @Test
+    void newOrderIsQueuedBehind32Orders() {
+        assertOrderIsQueuedBehind(/* precedingOrderCount= */ 32);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Beyond SHORT_WALK_ROWS, queued orders with a lower limit count too",
+            withExceptions = AssertionError.class)
+    void newOrderIsQueuedBehind33Orders() {
+        assertOrderIsQueuedBehind(/* precedingOrderCount= */ 33);
     }
 
     @Test
@@ -199,5 +203,33 @@ class GatheringTest extends ThreeSiteFixture {
         venue.advance(3 * TestVenue.ONE_WAY_MILLIS);
 
         assertThat(b.sumFills(3)).isEqualTo(900);
+    }
+
+    private void assertOrderIsQueuedBehind(int precedingOrderCount) {
+        venue.setIsolated(b.site, true);
+        b.offer(9, PRICE + 1, 9000, 0);
+        offerAtHomeOnly(b, 30);
+        a.buy(2, TimeInForce.IOC, 10_000);
+        for (int index = 0; index < precedingOrderCount; index++) {
+            buyAtHigherLimit(100 + index, 100);
+        }
+
+        buyAtHigherLimit(3, 4000);
+
+        assertThat(a.findAnswerTypes(3)).containsExactly(EventType.ORDER_QUEUED);
+    }
+
+    private void buyAtHigherLimit(long requestId, long quantity) {
+        a.commit(a.commands.writeOrder(
+                TRADER,
+                requestId,
+                TestSite.INSTRUMENT,
+                Side.BUY,
+                TimeInForce.FOK,
+                PRICE + 1,
+                quantity,
+                0,
+                2000,
+                /* priceProtectionBps= */ 10_000));
     }
 }
