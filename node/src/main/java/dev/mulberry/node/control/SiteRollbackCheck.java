@@ -8,6 +8,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.PeriodicService;
 import dev.mulberry.node.runtime.SiteStartState;
+import dev.mulberry.raft.Configuration;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -48,21 +49,31 @@ public final class SiteRollbackCheck implements PeriodicService {
             nextSurveyNanos = nowNanos + SURVEY_INTERVAL.toNanos();
             for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
                 var _ = control.callNode(nodeId, CALL_TIMEOUT, CHECKED_SHARDS_COMMAND)
-                        .thenAccept(json -> mergeProgress(ControlJson.decodeValue(json, Progress.class)));
+                        .thenAccept(json -> mergeProgress(nodeId, ControlJson.decodeValue(json, Progress.class)));
             }
         }
         return nextSurveyNanos;
     }
 
-    /** A node without replicas can outlive a restart of all the others, so its results may be those of an earlier start. */
+    /** A node can outlive a restart of the groups that it is no member of, so its results for them may be those of an earlier start. */
     private Progress getProgress(ReplicaStatusTable statuses) {
+        SiteStartState startState =
+                getControlMembers().isMember(node.getNodeId()) ? node.getSiteStartState() : SiteStartState.UNRECORDED;
         return statuses.getStatuses().stream().anyMatch(ReplicaStatus::member)
-                ? new Progress(node.getRollbackCheckedShardMask(), node.getSiteStartState())
+                ? new Progress(node.getRollbackCheckedShardMask(), startState)
                 : new Progress(0, SiteStartState.UNRECORDED);
     }
 
-    private void mergeProgress(Progress progress) {
+    /** A sender that has missed its removal still takes itself for a member of the control group. */
+    private void mergeProgress(int senderId, Progress progress) {
         node.addRollbackCheckedShards(progress.checkedShardMask());
-        node.advanceSiteStartState(progress.startState());
+        Configuration members = getControlMembers();
+        if (members.isMember(senderId) || !members.isMember(node.getNodeId())) {
+            node.advanceSiteStartState(progress.startState());
+        }
+    }
+
+    private Configuration getControlMembers() {
+        return control.getControlReplica().getRaftGroup().getConfiguration();
     }
 }

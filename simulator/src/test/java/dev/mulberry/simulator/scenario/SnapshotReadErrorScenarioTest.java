@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read error may be transient, so a snapshot that meets one is kept until the peers have replaced its contents. */
 class SnapshotReadErrorScenarioTest extends Scenario {
@@ -42,6 +43,20 @@ class SnapshotReadErrorScenarioTest extends Scenario {
         simulation.awaitReadiness();
 
         assertThat(readQuota("a").filled()).isEqualTo(filledQuantity);
+    }
+
+    @Test
+    @ExpectedToFail("a replica without its configuration does not count as a member")
+    void nodesAreNotReadyWhileNoReplicaCanReadItsSnapshot() {
+        fillOrders(trader, 200);
+        List<SimulatedNode> nodes = simulation.getNodes("a");
+
+        restartWithReadErrorAt(nodes, 0);
+        runForMillis(5000);
+        boolean isAnyNodeReady = nodes.stream().anyMatch(node -> node.getNode().isReady());
+        restartWithReadErrorAt(nodes, -1);
+
+        assertThat(isAnyNodeReady).isFalse();
     }
 
     @Test
