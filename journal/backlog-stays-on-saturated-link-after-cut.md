@@ -9,3 +9,5 @@ and stayed unreachable and 179,000 events behind beside an idle relay. Without t
 After a cut of this site alone, neither holds until the backlog has ended.
 
 **Test.** `SaturatedLinkAfterCutTest.backlogMovesToTheRelayAfterACut` is expected to fail.
+
+**Attempt that was not merged.** `OriginSubscription` moved a backlog that grows after a cut to the relay. No time was left to test that on real links.

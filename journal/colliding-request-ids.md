@@ -66,3 +66,5 @@ whose report the listener already had, and never answered it. With that correcte
 
 It makes a request unknown if no leader answers its resend before its eviction or timeout. It also leaves three cases: a site on 0.5.0, a listener that matches reports by id,
 and a process that restarts and resends, which sends the same bytes whether its own first copy ran or another's.
+
+A second implementation kept the existing detection under rules version 4. It changed 41 files and passed its own tests. It is not merged either: the suites, the seeds and the checks against 0.5.0 were not run.

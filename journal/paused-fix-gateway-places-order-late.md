@@ -4,12 +4,9 @@
 
 **Cause.** The age was computed when the request was stored. Neither the wait for the sync of the redo log nor that in the client library's task queue was added.
 
-**Fix.** The wait for the sync is measured on the monotonic clock, and counts. The library sends no request whose age has reached its timeout.
+**Fix.** Both waits are measured on the monotonic clock, and count. The library sends no request whose age has reached its timeout.
 In the tester's case, eight orders were then rejected and none filled late.
 
-**Test.** `RequestAgeTest.theWaitForTheCommitCounts`.
+**Test.** `RequestAgeTest.theWaitForTheCommitCounts` and `TaskQueueAgeTest`.
 
-**Cost.** Two clock readings for each request.
-
-**Open.** The wait in the library's task queue, which is normally much shorter, still does not count. `Session.sendWithAge` would have to measure it in the same way.
-`TaskQueueAgeTest` is expected to fail.
+**Cost.** Four clock readings for each request.

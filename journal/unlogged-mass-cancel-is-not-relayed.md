@@ -12,3 +12,5 @@ Cancels of single postings are relayed. So c can report postings as ended by tha
 **Attempts.** None. The forwarder could also scan `AwaitedMassCancels`, and mark those copies as not to be logged.
 
 **Test.** `UnloggedMassCancelTest.massCancelIsSentAheadToTheThirdSite`, expected to fail.
+
+**Attempt that was not merged.** The lagging site forwarded the mass cancels that it awaits, with one more field in the message and the command. The engine and node suites passed. But in one of 200 seeds a node never received its snapshot, which was not traced.

@@ -102,7 +102,8 @@ public final class Session implements AutoCloseable {
     /** Like {@link #send(Request)}, for a request that has already waited elsewhere: {@code age} counts towards its request timeout. */
     public void sendWithAge(Request request, Duration age) {
         long ageNanos = toAgeNanos(age);
-        driver.enqueueTask(() -> driver.getCore().sendRequest(request, ageNanos));
+        long enqueueNanos = System.nanoTime();
+        driver.enqueueTask(() -> driver.getCore().sendRequest(request, ageNanos + (System.nanoTime() - enqueueNanos)));
     }
 
     /**

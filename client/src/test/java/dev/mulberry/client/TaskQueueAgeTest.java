@@ -7,10 +7,8 @@ import dev.mulberry.client.session.SessionListener;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskQueueAgeTest extends ClientFixture {
-    @ExpectedToFail("Session.sendWithAge omits the wait in the task queue from the age")
     @Test
     void requestThatExpiresInTheTaskQueueIsNotSent() throws Exception {
         CompletableFuture<Long> firstSentId = new CompletableFuture<>();

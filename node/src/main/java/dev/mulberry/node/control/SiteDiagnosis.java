@@ -121,7 +121,7 @@ final class SiteDiagnosis {
                         "cannot recover, because most members lost their logs. Retire the site, or accept the loss of data with `"
                                 + attestCommand + " --accept-data-loss`.";
                     case DIVERGED ->
-                        "contradict their leader. Stop the node, empty its data directory and start it again.";
+                        "contradict their leader. Stop the node, empty its data directory and start it again. But keep it if the site was rolled back: it may be a current disk.";
                     case CONTACT, ELECTION ->
                         "know no leader. If this lasts, check that most nodes of the site are running and connected.";
                     case NONE, CATCH_UP, SNAPSHOT, LOG_REPLAY ->

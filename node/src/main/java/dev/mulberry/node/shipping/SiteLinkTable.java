@@ -81,7 +81,7 @@ public final class SiteLinkTable {
                         : Optional.empty();
             case LOCAL_SITE_ROLLED_BACK ->
                 Optional.of(
-                        "lack events or a start that other sites have recorded, and fill nothing. Restore the current disks, or retire this site from another one.");
+                        "lack events or a start that other sites have recorded, and fill nothing. Restore the current disks while all nodes of the site are stopped, or retire this site from another one.");
             case LOCAL_SITE_RETIRED -> Optional.of("belong to a retired site and fill nothing. Stop the node.");
         };
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each process has a mount namespace of its own, in which it mounts volumes below the temporary directory. */
 class HardenedHostTest {
@@ -50,6 +51,13 @@ class HardenedHostTest {
     void refusesAnArchiveOnAReadOnlyVolume() throws Exception {
         assertThat(startNodeAfter("mkdir volume && mount -t tmpfs -o ro none volume && ln -s ../volume data/archive"))
                 .contains("ConfigurationException", "data/archive, a link to", "volume, is not writable");
+    }
+
+    @Test
+    @ExpectedToFail("The check of the data directory requires a writable archive")
+    void startsAlthoughItsArchiveHasBecomeReadOnly() throws Exception {
+        assertThat(startNodeAfter("mkdir data/archive && mount -t tmpfs -o ro none data/archive"))
+                .endsWith("started");
     }
 
     @Test

@@ -143,6 +143,31 @@ class SiteRollbackScenarioTest extends Scenario {
     }
 
     @Test
+    @ExpectedToFail("The result of the rollback check outlives the backups in the nodes that keep running")
+    void siteFillsAfterItsCurrentDisksAreRestoredInTurn() {
+        startCluster();
+        postOffer(connectDealer("a"), 300);
+        runForMillis(2000);
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        cyclePower("c");
+        runForMillis(5000);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+        restartSiteC(backups);
+        assertSiteCIsRolledBack();
+
+        for (int index = 0; index < currentDisks.size(); index++) {
+            SimulatedNode node = simulation.getNodes("c").get(index);
+            node.replaceDisk(currentDisks.get(index));
+            node.start();
+            runForMillis(3000);
+        }
+        long filledQuantity = buyLocally(connectTrader("c"), 5);
+        cyclePower("c");
+
+        assertThat(filledQuantity).isEqualTo(5);
+    }
+
+    @Test
     void siteThatLosesPowerDuringACutFillsAfterTheHeal() {
         startCluster();
         postOffer(connectDealer("a"), 300);
