@@ -16,3 +16,6 @@ then have looked like a repeat and not have reached the other sites. The mass ca
 **Test.** `WithdrawalLimitTest.refusedWithdrawalKeepsItsTargetFromRunningAtThatSite`. The seed passes with only this change.
 
 **Cost.** Up to two entries of the request table for each refused withdrawal.
+
+**Open.** An independent tester (a model) showed that a real node reaches its own memory limit first, and refuses the withdrawal before the engine sees it.
+The fix does not cover that. `MemoryLimitTest.targetOfARefusedWithdrawalDoesNotRunAfterTheMassCancel` is expected to fail.

@@ -124,6 +124,20 @@ class HeldPostingTest extends ThreeSiteFixture {
 
     @Test
     void continuousSweepOfAnotherAccountDoesNotPostponeTheDecision() {
+        holdTwoPostingsDuringASweep();
+
+        assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("A scope is decided only once its whole account is swept")
+    void continuousSweepOfTheSameAccountDoesNotPostponeTheDecision() {
+        holdTwoPostingsDuringASweep();
+
+        assertThat(c.findEvents(EventType.RESUMED)).hasSize(2);
+    }
+
+    private void holdTwoPostingsDuringASweep() {
         int otherDealer = DEALER + 100;
         for (int index = 1; index <= 20_000; index++) {
             c.commit(c.commands.writePost(otherDealer, index, INSTRUMENT + 1, Side.SELL, PRICE, 90, 0, 0));
@@ -144,7 +158,6 @@ class HeldPostingTest extends ThreeSiteFixture {
         }
 
         assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(2);
-        assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryLimitTest {
     private final FakeVenue venue = new FakeVenue(1, 256 << 20);
@@ -114,17 +116,8 @@ class MemoryLimitTest {
 
     @Test
     void massCancelIsNotAcceptedIfItsWithdrawalMetTheLimit() {
-        long limit = ClientResource.COMMANDS.getAccountLimit(settings);
-        long massCancelId = limit + 10;
         FakeClient trader = venue.connect("a1", "trader-1");
-        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
-        trader.sendTogether(() -> LongStream.range(0, limit).forEach(index -> trader.cancel(2 + index, 0, 1)));
-        sendWithdrawal(trader, massCancelId);
-        venue.runMillis(100);
-        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
-        venue.runMillis(1000);
-
-        sendMassCancel(trader, massCancelId);
+        long massCancelId = sendMassCancelWithRefusedWithdrawal(trader);
 
         assertThat(trader.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
         assertThat(trader.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
@@ -133,6 +126,35 @@ class MemoryLimitTest {
         sendMassCancel(trader, massCancelId);
 
         assertThat(trader.getTemplateIds()).containsOnlyOnce(MassCancelAcceptedDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    @ExpectedToFail("A withdrawal that a node refuses never reaches the engine")
+    void targetOfARefusedWithdrawalDoesNotRunAfterTheMassCancel() {
+        FakeClient trader = venue.connect("a1", "trader-1");
+        long massCancelId = sendMassCancelWithRefusedWithdrawal(trader);
+
+        venue.runMillis(30_000);
+        venue.connect("a1", "trader-1")
+                .sendOrder(massCancelId - 1, order -> order.instrumentId(0).timeInForce(TimeInForce.DAY));
+        venue.runMillis(500);
+
+        assertThat(venue.getLeader(FakeVenue.SITE_A, 0).getEngine().getWaitingOrderCount())
+                .isZero();
+    }
+
+    private long sendMassCancelWithRefusedWithdrawal(FakeClient trader) {
+        long limit = ClientResource.COMMANDS.getAccountLimit(settings);
+        long massCancelId = limit + 10;
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        trader.sendTogether(() -> LongStream.range(0, limit).forEach(index -> trader.cancel(2 + index, 0, 1)));
+        sendWithdrawal(trader, massCancelId);
+        venue.runMillis(100);
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
+        venue.runMillis(1000);
+
+        sendMassCancel(trader, massCancelId);
+        return massCancelId;
     }
 
     private static void sendWithdrawal(FakeClient client, long massCancelId) {
