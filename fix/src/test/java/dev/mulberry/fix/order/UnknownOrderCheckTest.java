@@ -14,6 +14,8 @@ import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnknownOrderCheckTest {
     @Test
@@ -82,16 +85,87 @@ class UnknownOrderCheckTest {
         }
     }
 
+    @Test
+    void aBackupFromAnotherSiteWaitsForTheFrontier(@TempDir Path directory) throws IOException {
+        assertResendIsUnknownDuringPartition(directory, /* backupSite= */ 2);
+    }
+
+    @Test
+    @ExpectedToFail("the stored site is unchanged, so the check skips the frontier wait")
+    void aBackupFromTheSameSiteWaitsForTheFrontier(@TempDir Path directory) throws IOException {
+        assertResendIsUnknownDuringPartition(directory, /* backupSite= */ 0);
+    }
+
+    @Test
+    void anUnknownOrderBeforeAKnownOneRefusesAResend(@TempDir Path directory) throws IOException {
+        assertResendOfNewSessionIsUnknown(directory, /* knownOrderIsFirst= */ false);
+    }
+
+    @Test
+    @ExpectedToFail("checkOldestOrder stops at the known order")
+    void anUnknownOrderAfterAKnownOneRefusesAResend(@TempDir Path directory) throws IOException {
+        assertResendOfNewSessionIsUnknown(directory, /* knownOrderIsFirst= */ true);
+    }
+
+    /** Restores at site 0, whose history lacks the first copy because site 2 has been cut off for a minute. */
+    private static void assertResendIsUnknownDuringPartition(Path directory, int backupSite) throws IOException {
+        long restoreMillis = System.currentTimeMillis();
+        long backupMillis = restoreMillis - TimeUnit.HOURS.toMillis(1);
+        long frontier = TimeUnit.MILLISECONDS.toNanos(restoreMillis) - TimeUnit.MINUTES.toNanos(1);
+        try (Store store = new Store(directory)) {
+            RestoreGuard guard = createGuard(store);
+            guard.recordLogon(backupMillis, /* continuesExactly= */ true);
+            guard.recordSite(backupMillis, backupSite);
+            guard.recordReset(restoreMillis);
+            guard.recordLogon(restoreMillis, /* continuesExactly= */ false);
+            guard.recordSite(restoreMillis, 0);
+
+            assertResendIsUnknown(guard, new HistoryPage(List.of(), Cursor.START, frontier, /* endReached= */ true));
+        }
+    }
+
+    /** The history holds one order from this gateway, and one from the session's previous gateway. */
+    private static void assertResendOfNewSessionIsUnknown(Path directory, boolean knownOrderIsFirst)
+            throws IOException {
+        long knownId = 8;
+        long unknownId = 7;
+        try (Store store = new Store(directory)) {
+            OrderStore orders = new OrderStore(store, "session");
+            RestoreGuard guard = new RestoreGuard(new SessionProperties(store, "session"), orders);
+            guard.recordLogon(System.currentTimeMillis(), /* continuesExactly= */ true);
+            guard.recordFirstLogon();
+            Terms terms = new Terms(new Instrument(0, "BOND", 0), Side.BUY, 0, 0, 0, TimeInForce.NULL_VAL);
+            orders.addRequest(new FixRequest(knownId, FixRequest.Kind.POST, "known", 0, knownId, 0, terms));
+
+            assertResendIsUnknown(
+                    guard,
+                    knownOrderIsFirst
+                            ? createPage("POSTED", knownId, unknownId)
+                            : createPage("POSTED", unknownId, knownId));
+        }
+    }
+
+    /** Returns a complete history with one current event of {@code eventType} for each of {@code requestIds}. */
+    private static HistoryPage createPage(String eventType, long... requestIds) {
+        long timestamp = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+        List<HistoryPage.Event> events = new ArrayList<>();
+        for (long requestId : requestIds) {
+            String fieldsJson = "{\"account_id\":1,\"request_id\":" + requestId + "}";
+            events.add(new HistoryPage.Event(new EventId(0, 0, events.size() + 1), timestamp, eventType, fieldsJson));
+        }
+        return new HistoryPage(events, new Cursor(events.size(), 0, 0), timestamp, /* endReached= */ true);
+    }
+
     private static RestoreGuard createGuard(Store store) {
         return new RestoreGuard(new SessionProperties(store, "session"), new OrderStore(store, "session"));
     }
 
     /** The history holds one current event of {@code eventType}, whose request the directory lacks. */
     private static void assertResendIsUnknown(RestoreGuard guard, String eventType) {
-        long timestamp = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
-        HistoryPage.Event event = new HistoryPage.Event(
-                new EventId(0, 0, 1), timestamp, eventType, "{\"account_id\":1,\"request_id\":7}");
-        HistoryPage page = new HistoryPage(List.of(event), new Cursor(1, 0, 0), timestamp, /* endReached= */ true);
+        assertResendIsUnknown(guard, createPage(eventType, 7));
+    }
+
+    private static void assertResendIsUnknown(RestoreGuard guard, HistoryPage page) {
         UnknownOrderCheck check = new UnknownOrderCheck(
                 guard,
                 /* accountId= */ 1,
