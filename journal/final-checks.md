@@ -6,13 +6,12 @@
 
 | Seeds | Commit | Failure | What is known |
 |---|---|---|---|
-| 5,300,059 | fbdcadb | A request ran twice | Not traced |
+| 5,300,059 | fe5de43 | A request ran twice | Not traced. The second run was at a replacement site, and filled nothing |
 | 7,007,554 | 14abf2c | A posting that follows every close and disable is cancelled by one | Not traced |
-| 7,004,658; 7,006,085; 7,011,522; 7,019,499 | 14abf2c | A mass cancel's age exceeds its deferral | Not traced. Since e455727 a deferred copy takes the age of an awaited one, which the checker does not expect. 12,000 seeds before that commit had no such failure |
+| 7,004,658; 7,006,085; 7,011,522; 7,019,499; 8,000,820 | 14abf2c; the last on fe5de43 | A mass cancel's age exceeds its deferral | Not traced. Since e455727 a deferred copy takes the age of an awaited one, which the checker does not expect. 12,000 seeds before that commit had no such failure |
 | 7,011,560 | 14abf2c | A node's rollback check has not ended at the progress limit | Not traced |
 | 7,001,949 | 14abf2c | A subscriber misses the progress limit | It resembles [the other long runs](throttle-counted-reads.md) |
 | 6,010,564 | 1f34654 | A mass cancel ends as `OUTCOME_UNKNOWN` | [Its id was evicted](resent-mass-cancel-is-evicted.md) |
-| 8,000,820 | fe5de43 | `the age of c0-0-9310 MASS_CANCELLED exceeds its deferral of 176596266 ns` | Not traced |
 
 ## The audit at peak load
 
