@@ -40,7 +40,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Counts what nine whole nodes log and send per request, in virtual time. Arguments: {@code WORKLOAD ORDERS_PER_SECOND}.
- * journal/log-shipping.md has the command.
+ * journal/decisions/log-shipping.md has the command.
  */
 final class ShippingBenchmark {
     private static final Duration DURATION = Duration.ofSeconds(2);

@@ -16,7 +16,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Times the 64 engines of a one-site node on one thread, with the market open's inventory and mix of requests.
- * journal/paged-state.md has the command and the results.
+ * journal/decisions/paged-state.md has the command and the results.
  */
 final class EngineBenchmark implements EngineListener {
     private static final int SHARD_COUNT = Integer.getInteger("shardCount", 64);

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A replica's promise to one other voter of a group of three, its <em>witness</em>, to join no quorum without it. The witness
  * then knows of every vote and commit in which this replica had a part, so the next incarnation can recover from the witness
- * alone, on any disk. See {@link WitnessRegistry}, models/witness.pml and journal/restart-rule.md.
+ * alone, on any disk. See {@link WitnessRegistry}, models/witness.pml and journal/decisions/restart-rule.md.
  *
  * <p>A leader and its follower register with each other while the third voter is down, and any replica registers when it shuts
  * down. There is one witness at a time, because a second would not learn of a recovery from the first. The promise holds

@@ -34,7 +34,7 @@ public interface FileSystem {
 
     /**
      * Like {@link #move} within one directory, but may leave the replaced file at {@code source}, to be overwritten.
-     * Freeing its blocks instead would delay concurrent commits; see journal/background-write-pacing.md.
+     * Freeing its blocks instead would delay concurrent commits; see journal/measurements/background-write-pacing.md.
      */
     void moveAndRecycle(String source, String target) throws IOException;
 

@@ -34,7 +34,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Times the operations off the order path on a new local cluster. journal/gateway-reads.md has the command. */
+/** Times the operations off the order path on a new local cluster. journal/decisions/gateway-reads.md has the command. */
 final class ReadBenchmark {
     private static final int INSTRUMENT_COUNT = 1000;
     private static final int POSTING_COUNT = 2500;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With thousands of connections, each is out of the processor's cache when its next message comes, so a message
  * costs about one cache miss per object that it touches. This class leaves out the channel, its pipeline and the {@code
- * SSLEngine}, and allocates only for bytes that the socket does not take at once. See journal/peer-transport.md.
+ * SSLEngine}, and allocates only for bytes that the socket does not take at once. See journal/decisions/peer-transport.md.
  *
  * <p>Invariant: the descriptor and the native addresses are used only while {@link #open} is true, except that the descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
  */

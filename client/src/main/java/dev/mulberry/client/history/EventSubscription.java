@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * whichever nodes fail. Thread-safe.
  *
  * <p>It reads one page of each shard ahead of the application, so a slow application costs the venue nothing.
- * journal/event-subscription.md explains why the nodes do not push events.
+ * journal/decisions/event-subscription.md explains why the nodes do not push events.
  */
 public final class EventSubscription implements AutoCloseable {
     /** The delay before a shard that has no more events, or whose read failed, is read again. */

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The timeout is therefore the largest of the configured value, a multiple of the recent heartbeat round trips, and a
  * back-off after repeated failovers. The default outlasts one TCP retransmission, which takes 200 ms. One retransmitted
  * heartbeat or one failover does not raise it, so that a session on a lossy network still leaves a hung node promptly.
- * See journal/client-failover.md.
+ * See journal/decisions/client-failover.md.
  */
 final class FailoverTimeout {
     private static final int ROUND_TRIP_FACTOR = 8;

@@ -60,7 +60,7 @@ public final class SessionOptions {
      * Limits the session to the requests and reports of the shards of {@code route}, and connects it to their leader. An
      * account with a session for every route saves one network round trip per request. Off by default, because connections
      * multiply by the number of nodes and a route does not follow its leaders. Use it for a few accounts on a slow network;
-     * see journal/direct-to-leader.md.
+     * see journal/decisions/direct-to-leader.md.
      */
     public SessionOptions withLeaderRoute(LeaderRoute route) {
         return copyWith(copy -> copy.leaderRoute = route);

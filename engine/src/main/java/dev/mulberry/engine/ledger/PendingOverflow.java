@@ -12,7 +12,7 @@ import dev.mulberry.engine.state.Table;
 /**
  * Keeps every operation of {@link PendingRequests} constant, however many requests name one target. A request whose target
  * already has a row there <em>overflows</em>: it gets a key of its own instead of lengthening that hash chain. This table has
- * one row for each target of such requests, with what a walk over them would find. See journal/pending-requests.md.
+ * one row for each target of such requests, with what a walk over them would find. See journal/decisions/pending-requests.md.
  */
 final class PendingOverflow extends RequestRows {
     /** A target has one list of waiting cancels for each posting site that they can name. */

@@ -5,7 +5,7 @@ import dev.mulberry.protocol.Reason;
 
 /**
  * Applies a tombstone, the cancel of a target that its site does not know: checks whether this site has logged the target,
- * and keeps it from running here later. See journal/cancel-answers.md.
+ * and keeps it from running here later. See journal/decisions/cancel-answers.md.
  */
 public final class Tombstones {
     /** Under earlier rules no site checks the target, and UNKNOWN_TARGET proves nothing. */

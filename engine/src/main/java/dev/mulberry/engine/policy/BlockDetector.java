@@ -11,7 +11,7 @@ import dev.mulberry.engine.state.Table;
 
 /**
  * Tells whether a book trades in blocks, which are orders larger than an equal share of its mean posting. Such books get few orders, so
- * one without a history is assumed to be like the shard's other books without one. See journal/block-books.md.
+ * one without a history is assumed to be like the shard's other books without one. See journal/decisions/block-books.md.
  *
  * <p>A score rises with each block and falls with each other order, so that one huge order decides nothing.
  */

@@ -1,6 +1,6 @@
 package dev.mulberry.engine.policy;
 
-/** The ingredients of {@link ForecastPolicy}. Each can be disabled to measure its gain; see journal/rebalancing.md. */
+/** The ingredients of {@link ForecastPolicy}. Each can be disabled to measure its gain; see journal/decisions/rebalancing.md. */
 public enum ForecastFeature {
     /** Split a new posting by each site's demand. */
     SPLIT(1),

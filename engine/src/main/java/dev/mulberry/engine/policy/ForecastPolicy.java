@@ -14,7 +14,7 @@ import dev.mulberry.engine.state.Table;
 
 /**
  * Keeps each site's part of a book in proportion to its demand, so that all sites run out together and almost no order
- * has to wait. Thresholds are multiples of the measured order size and round trip. journal/rebalancing.md has the gain
+ * has to wait. Thresholds are multiples of the measured order size and round trip. journal/decisions/rebalancing.md has the gain
  * of each {@link ForecastFeature} and the search for the constants.
  */
 final class ForecastPolicy implements QuotaPolicy {

@@ -13,7 +13,7 @@ import dev.mulberry.engine.state.SumTrees;
 
 /**
  * Finds an order's reference posting: the best one of which it could get more from this site's reserve or from a peer. The order fills
- * only within its bound of that price until its quota wait ends. See journal/price-protection.md.
+ * only within its bound of that price until its quota wait ends. See journal/decisions/price-protection.md.
  */
 final class PriceProtection {
     private final ShardState state;

@@ -18,7 +18,7 @@ import dev.mulberry.engine.state.Table;
  * releases a posting's reserve before its share runs out.
  *
  * <p>The share keeps the forecast demand at the best prices, and an equal quantity of every other posting: dealers
- * reprice often, so any posting may be the best one soon. journal/reserve.md has the trade-off.
+ * reprice often, so any posting may be the best one soon. journal/decisions/reserve.md has the trade-off.
  */
 final class ReserveAllocator {
     /** Reviews fall on a grid of this many points per interval, so that they share entries. */

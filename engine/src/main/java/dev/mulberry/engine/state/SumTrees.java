@@ -14,7 +14,7 @@ import static dev.mulberry.engine.state.TreeNodes.getRoot;
  * prefix sums, and skipping any run of zero-weight rows, logarithmic. A row also has a threshold, and each entry holds
  * the lowest one of its child, so that a search can skip the rows whose threshold is too high.
  *
- * <p>A tree of up to 15 rows is one node, whose cache misses all overlap. See journal/engine-speed.md.
+ * <p>A tree of up to 15 rows is one node, whose cache misses all overlap. See journal/measurements/engine-speed.md.
  */
 public final class SumTrees {
     public static final int WEIGHT_COUNT = 5;

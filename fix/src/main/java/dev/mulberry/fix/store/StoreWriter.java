@@ -31,7 +31,7 @@ final class StoreWriter implements AutoCloseable {
     /**
      * Divides a batch into commits and checkpoints of about 700 KiB, so that the redo log's syncs wait behind smaller writes.
      * It is off because it costs the database thread a fifth more time, and showed no gain on a shared disk. Turn it on if
-     * the latency has a peak every 200 ms. See journal/fix-gateway.md.
+     * the latency has a peak every 200 ms. See journal/decisions/fix-gateway.md.
      */
     private static final boolean PACED_COMMITS = Boolean.getBoolean("mulberry.fix.pacedCommits");
 

@@ -38,7 +38,7 @@ import java.nio.ByteOrder;
  * The stateless translation of an event into execution reports, shared by the live feed, replay and queries.
  *
  * <p>Reports are most of a gateway's output, so their fields are stored straight into the output array, at the generated
- * encoder's offsets. See journal/one-site-throughput.md.
+ * encoder's offsets. See journal/measurements/one-site-throughput.md.
  */
 public final class ReportWriter {
     /** The account id that stands for every account, in a drop copy or an operator's query. */

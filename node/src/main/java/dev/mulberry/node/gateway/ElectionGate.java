@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Orders a gateway loop's replays after a node has failed. That node's sessions all resume at once, on every shard, and their
  * replays would slow what all sessions wait for: the elections of the node's shards, and then those shards' first replays. See
- * journal/failure-detection.md.
+ * journal/decisions/failure-detection.md.
  */
 final class ElectionGate {
     /** The longest wait for each of the two phases. */

@@ -21,7 +21,7 @@ final class ApplyScheduler {
     private static final int MIN_BUDGET_BYTES = 1024;
     private static final int LARGE_BUDGET_BYTES = 32 * 1024;
     private static final int MAX_BUDGET_BYTES = 256 * 1024;
-    /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/tail-latency.md. */
+    /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/measurements/tail-latency.md. */
     private static final long SLICE_NANOS = 300_000;
 
     /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a part of the heap among the accounts and the engines of one node. Heaps may differ between replicas, so a leader
- * asks before it proposes a request, and the engines never do. Thread-safe. See journal/engine-memory.md.
+ * asks before it proposes a request, and the engines never do. Thread-safe. See journal/decisions/engine-memory.md.
  *
  * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
  * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels

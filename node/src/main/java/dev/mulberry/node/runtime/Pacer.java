@@ -6,7 +6,7 @@ import java.util.function.IntSupplier;
 /**
  * Spaces a loop's batches. A batch costs system calls, packets and wake-ups whatever its size, so unpaced loops fill every core
  * at any load. The first batch after a pause is not delayed. The interval follows the time that a batch takes to be answered,
- * so that a slow or congested network gets fewer packets. See journal/pacing.md.
+ * so that a slow or congested network gets fewer packets. See journal/decisions/pacing.md.
  */
 public final class Pacer {
     private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * usually been committed by the sending tick.
  *
  * <p>On a busy node, a shard uses only every second or third tick, and the shards import at different times. Otherwise orders
- * would wait behind the imports of all shards at once. See journal/pacing.md.
+ * would wait behind the imports of all shards at once. See journal/decisions/pacing.md.
  */
 final class ShippingTicks {
     /** A shard that has not shipped for this long gains nothing from batching. */

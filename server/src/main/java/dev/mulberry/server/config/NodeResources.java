@@ -37,7 +37,7 @@ public record NodeResources(
     /** The engines' memory is not taken from a smaller Java heap, which the warm-up needs whole. */
     private static final int MIN_REDUCED_HEAP_MEBIBYTES = 1536;
 
-    /** journal/jvm-options.md has the measurements. */
+    /** journal/measurements/jvm-options.md has the measurements. */
     private static final List<String> LOW_LATENCY_OPTIONS = List.of(
             "-XX:+UseZGC",
             "-XX:-ZProactive",

@@ -73,7 +73,7 @@ public final class LoopGroup {
     /**
      * Makes each loop start at most one iteration per {@code interval}. At 300,000 orders/s on one site, 450 µs saved unpaced loops a third of
      * the CPU and over half of the packets. It is off by default because it adds three intervals to the median latency; use it
-     * where CPU or packets are scarce. See journal/one-site-throughput.md.
+     * where CPU or packets are scarce. See journal/measurements/one-site-throughput.md.
      */
     public void setBatchInterval(Duration interval) {
         threads.forEach(thread -> thread.execute(() -> thread.setBatchIntervalNanos(interval.toNanos())));

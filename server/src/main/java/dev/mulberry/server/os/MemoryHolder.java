@@ -24,7 +24,7 @@ import java.util.List;
  * descriptor table, and must be started before the node opens a socket or locks a file.
  *
  * <p>The holder cannot run Java. Its program is a chain of system calls, linked with {@code makecontext(3)}.
- * journal/failure-detection.md has the measurements.
+ * journal/decisions/failure-detection.md has the measurements.
  */
 public final class MemoryHolder {
     private static final SymbolLookup LIBC = Linker.nativeLinker().defaultLookup();

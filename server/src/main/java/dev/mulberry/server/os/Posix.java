@@ -92,7 +92,7 @@ public final class Posix {
 
     /**
      * Gives every thread of this process the shortest time slice. A loop waits for the JVM's other threads at locks and
-     * safepoints, so none of them may wait long for a CPU. See journal/tail-latency.md.
+     * safepoints, so none of them may wait long for a CPU. See journal/measurements/tail-latency.md.
      */
     public static void shortenAllTimeSlices() {
         listThreadIds(ProcessHandle.current().pid()).forEach(Posix::shortenTimeSlice);

@@ -40,7 +40,7 @@ public final class WarmUp {
 
     private static final int MIN_INTERVALS_PER_ROUND = 3;
 
-    /** The compiler selects methods by their call counts, so a slow machine needs more intervals; see journal/restart-time.md. */
+    /** The compiler selects methods by their call counts, so a slow machine needs more intervals; see journal/measurements/restart-time.md. */
     private static final int MIN_REPORTS_PER_ROUND = 40_000;
 
     /** Two throwaway clusters at once need about 400 MiB beside the real node. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * aligned buffer.
  */
 final class LocalFile implements StorageFile {
-    /** Larger background writes delay concurrent commits; see journal/background-write-pacing.md. */
+    /** Larger background writes delay concurrent commits; see journal/measurements/background-write-pacing.md. */
     private static final int PACED_WRITE_BYTES = 128 * 1024;
 
     /** On macOS only {@code F_FULLFSYNC}, which {@link FileChannel#force} issues, flushes the drive's cache. */
