@@ -5,7 +5,7 @@
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="4"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="5"
                    byteOrder="littleEndian"
                    description="The client protocol: generated codecs, stream framing and shared value formats">
   <types>
@@ -30,6 +30,9 @@
 
     <type name="price" primitiveType="int64" description="Fixed point with 8 decimals"/>
     <type name="timestamp" primitiveType="int64" description="Hybrid logical time: nanoseconds since 1970"/>
+    <type name="optionalTimestamp" primitiveType="int64" presence="optional" nullValue="0" description="A timestamp, or 0 for none"/>
+    <type name="senderId" primitiveType="int64" presence="optional" nullValue="0" description="A session's random positive id, or 0 for none"/>
+    <type name="senderTag" primitiveType="int32" presence="optional" nullValue="0" description="32 bits of a senderId, or 0 for none"/>
     <type name="symbol" primitiveType="char" length="16" characterEncoding="US-ASCII" description="ASCII, padded with zero bytes"/>
     <type name="logPosition" primitiveType="int64" description="Site incarnation * 2^48 + origin log index"/>
     <type name="cursor" primitiveType="int64" length="3" description="One logPosition per site; 0 is the start"/>
@@ -103,6 +106,7 @@
       <validValue name="HALTED">21</validValue>
       <validValue name="ACCOUNT_DISABLED">22</validValue>
       <validValue name="UNKNOWN_COMMAND">23</validValue>
+      <validValue name="REQUEST_EXPIRED">24</validValue>
       <validValue name="OVERLOADED">40</validValue>
       <validValue name="RATE_LIMIT">41</validValue>
       <validValue name="UNAVAILABLE">42</validValue>
@@ -147,6 +151,7 @@
     <field name="shardCount" id="6" type="uint8"/>
     <field name="requestIdSlot" id="8" type="uint8" sinceVersion="4"
            description="A residue modulo 64 for ids from the clock, which the account's other recent logons did not get"/>
+    <field name="referenceTimestamp" id="9" type="optionalTimestamp" sinceVersion="5" description="The node's reference time"/>
     <data name="otherSites" id="7" type="varText" sinceVersion="3"
           description="Where else a cancel can go: host:port of some nodes, with commas between nodes and a semicolon between sites"/>
   </sbe:message>
@@ -160,6 +165,7 @@
   <!-- Client: sent when the connection is silent. The gateway echoes it at once, unless it is cut off from its site. -->
   <sbe:message name="Heartbeat" id="4">
     <field name="sequence" id="1" type="int64" description="Any value; the echo repeats it"/>
+    <field name="referenceTimestamp" id="2" type="optionalTimestamp" sinceVersion="5" description="In the echo: the node's reference time"/>
   </sbe:message>
 
   <!-- Gateway: sent once to a connection without a subscription, when the node is warm and reaches every shard. -->
@@ -240,6 +246,10 @@
     <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 disables"/>
     <field name="replacedRequestId" id="20" type="int64" sinceVersion="4"
            description="A posting that was just cancelled, and whose time priority this one keeps if it has the same open terms; else 0 or omitted"/>
+    <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
+           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+    <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
+           description="The reference time after which the request is rejected, unless a copy has run"/>
   </sbe:message>
 
   <!-- Dealer: changes the price or the lifetime total quantity of a posting. -->
@@ -250,6 +260,10 @@
     <field name="targetRequestId" id="4" type="int64" description="The requestId of the Post"/>
     <field name="price" id="5" type="price" description="0 keeps the price"/>
     <field name="quantity" id="6" type="int64" description="Includes fills; 0 keeps the quantity"/>
+    <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
+           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+    <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
+           description="The reference time after which the request is rejected, unless a copy has run"/>
   </sbe:message>
 
   <!-- Trader: a limit order against postings. -->
@@ -267,6 +281,10 @@
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
     <field name="replacedTimestamp" id="20" type="timestamp" sinceVersion="4"
            description="That of the first report of a cancelled order that this one replaces; else 0 or omitted"/>
+    <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
+           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+    <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
+           description="The reference time after which the request is rejected, unless a copy has run"/>
   </sbe:message>
 
   <!--
@@ -306,7 +324,9 @@
     <field name="requestId" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32" description="-1 for every instrument"/>
     <field name="ageMillis" id="3" type="int64" sinceVersion="3"
-           description="For a repeat, at most the time since its MassCancelAccepted; -1 if an unanswered copy may have run; otherwise 0"/>
+           description="Only the sign counts: 0 for a first copy, -1 if an unanswered copy may have run, 1 if a copy was accepted"/>
+    <field name="senderId" id="4" type="senderId" sinceVersion="5"
+           description="Not 0 only if requestId exceeds that of the sender's earlier mass cancels, which this one supersedes"/>
   </sbe:message>
 
   <!--
@@ -333,6 +353,8 @@
     <field name="remainingQuantity" id="16" type="int64" description="-1 if the event does not carry it"/>
     <field name="counterpartyAccountId" id="17" type="int32" description="Fills only: the account on the other side"/>
     <field name="counterpartyRequestId" id="18" type="int64" description="Fills only: the id of the other side's posting or order"/>
+    <field name="senderTag" id="19" type="senderTag" sinceVersion="5"
+           description="In the first report of a posting, amend or order: that of the copy that ran"/>
   </sbe:message>
 
   <!--
@@ -359,6 +381,8 @@
   <!-- Gateway: every shard concerned has committed the mass cancel at this site. -->
   <sbe:message name="MassCancelAccepted" id="23">
     <field name="requestId" id="1" type="int64"/>
+    <field name="repeated" id="2" type="BooleanType" sinceVersion="5"
+           description="Every shard knew the id already, so this copy ended nothing"/>
   </sbe:message>
 
   <!--

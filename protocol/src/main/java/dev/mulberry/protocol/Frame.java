@@ -26,9 +26,13 @@ public final class Frame {
         return header.templateId();
     }
 
-    /** Returns false if the sender has omitted an appended field of {@code decoder}'s message. */
-    public boolean hasAllFields(MessageDecoderFlyweight decoder) {
-        return header.blockLength() >= decoder.sbeBlockLength();
+    public int getSchemaVersion() {
+        return header.version();
+    }
+
+    /** Returns false if the sender has omitted an appended field that ends at {@code endOffset} of the block. */
+    public boolean hasFieldsUpTo(int endOffset) {
+        return header.blockLength() >= endOffset;
     }
 
     /**
@@ -51,34 +55,32 @@ public final class Frame {
 
     /** A sender of an older schema version omits the fields that were appended since. */
     private int getMinBlockLength(MessageDecoderFlyweight decoder) {
-        if (decoder instanceof OrderDecoder && header.version() < OrderDecoder.priceProtectionBpsSinceVersion()) {
-            return OrderDecoder.priceProtectionBpsEncodingOffset();
+        if (header.version() >= MessageHeaderDecoder.SCHEMA_VERSION) {
+            return decoder.sbeBlockLength();
         }
-        if (decoder instanceof OrderDecoder) {
-            return OrderDecoder.replacedTimestampEncodingOffset();
-        }
-        if (decoder instanceof PostDecoder) {
-            return PostDecoder.replacedRequestIdEncodingOffset();
-        }
-        if (decoder instanceof MassCancelDecoder && header.version() < MassCancelDecoder.ageMillisSinceVersion()) {
-            return MassCancelDecoder.ageMillisEncodingOffset();
-        }
-        if (decoder instanceof LogonAcceptedDecoder
-                && header.version() < LogonAcceptedDecoder.requestIdSlotSinceVersion()) {
-            return LogonAcceptedDecoder.requestIdSlotEncodingOffset();
-        }
-        if (decoder instanceof RequestStatusQueryDecoder
-                && header.version() < RequestStatusQueryDecoder.minTimestampSinceVersion()) {
-            return RequestStatusQueryDecoder.minTimestampEncodingOffset();
-        }
-        if (decoder instanceof RequestStatusDecoder
-                && header.version() < RequestStatusDecoder.archivedThroughTimestampSinceVersion()) {
-            return RequestStatusDecoder.archivedThroughTimestampEncodingOffset();
-        }
-        if (decoder instanceof RequestRejectedDecoder
-                && header.version() < RequestRejectedDecoder.earlierCopySinceVersion()) {
-            return RequestRejectedDecoder.earlierCopyEncodingOffset();
-        }
-        return decoder.sbeBlockLength();
+        int version = header.version();
+        return switch (decoder.sbeTemplateId()) {
+            case OrderDecoder.TEMPLATE_ID ->
+                version < OrderDecoder.priceProtectionBpsSinceVersion()
+                        ? OrderDecoder.priceProtectionBpsEncodingOffset()
+                        : OrderDecoder.replacedTimestampEncodingOffset();
+            case PostDecoder.TEMPLATE_ID -> PostDecoder.replacedRequestIdEncodingOffset();
+            case AmendDecoder.TEMPLATE_ID -> AmendDecoder.senderTagEncodingOffset();
+            case MassCancelDecoder.TEMPLATE_ID ->
+                version < MassCancelDecoder.ageMillisSinceVersion()
+                        ? MassCancelDecoder.ageMillisEncodingOffset()
+                        : MassCancelDecoder.senderIdEncodingOffset();
+            case RequestStatusQueryDecoder.TEMPLATE_ID ->
+                version < RequestStatusQueryDecoder.minTimestampSinceVersion()
+                        ? RequestStatusQueryDecoder.minTimestampEncodingOffset()
+                        : decoder.sbeBlockLength();
+            case HeartbeatDecoder.TEMPLATE_ID -> HeartbeatDecoder.referenceTimestampEncodingOffset();
+            case LogonAcceptedDecoder.TEMPLATE_ID -> LogonAcceptedDecoder.requestIdSlotEncodingOffset();
+            case RequestStatusDecoder.TEMPLATE_ID -> RequestStatusDecoder.archivedThroughTimestampEncodingOffset();
+            case RequestRejectedDecoder.TEMPLATE_ID -> RequestRejectedDecoder.earlierCopyEncodingOffset();
+            case ExecutionReportDecoder.TEMPLATE_ID -> ExecutionReportDecoder.senderTagEncodingOffset();
+            case MassCancelAcceptedDecoder.TEMPLATE_ID -> MassCancelAcceptedDecoder.repeatedEncodingOffset();
+            default -> decoder.sbeBlockLength();
+        };
     }
 }

@@ -14,6 +14,7 @@ import static dev.mulberry.protocol.ExecutionReportEncoder.reasonEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.remainingQuantityEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.reportTypeEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.requestIdEncodingOffset;
+import static dev.mulberry.protocol.ExecutionReportEncoder.senderTagEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.shardEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.sideEncodingOffset;
 import static dev.mulberry.protocol.ExecutionReportEncoder.targetRequestIdEncodingOffset;
@@ -126,6 +127,7 @@ public final class ReportWriter {
         INTS.set(bytes, offset + instrumentIdEncodingOffset(), event.getInstrumentId());
         LONGS.set(bytes, offset + priceEncodingOffset(), event.get(EventField.PRICE));
         LONGS.set(bytes, offset + quantityEncodingOffset(), event.get(EventField.QUANTITY));
+        INTS.set(bytes, offset + senderTagEncodingOffset(), 0);
         return offset;
     }
 

@@ -91,7 +91,8 @@ final class RequestHandler {
                     post.quantity(),
                     post.minQuantity(),
                     post.suspendAfterSilenceMillis());
-            commands.setReplacedRequestId(frame.hasAllFields(post) ? post.replacedRequestId() : 0);
+            commands.setReplacedRequestId(
+                    frame.hasFieldsUpTo(PostDecoder.senderTagEncodingOffset()) ? post.replacedRequestId() : 0);
             checkRulesAndRoute(
                     shardId,
                     createCommand(session, post.requestId(), post.instrumentId(), length, false),
@@ -143,7 +144,8 @@ final class RequestHandler {
                     order.minQuantity(),
                     order.quotaWaitMillis(),
                     RequestValidator.getPriceProtectionBps(order));
-            commands.setReplacedTimestamp(frame.hasAllFields(order) ? order.replacedTimestamp() : 0);
+            commands.setReplacedTimestamp(
+                    frame.hasFieldsUpTo(OrderDecoder.senderTagEncodingOffset()) ? order.replacedTimestamp() : 0);
             checkRulesAndRoute(
                     shardId,
                     createCommand(session, order.requestId(), order.instrumentId(), length, false),
