@@ -1,16 +1,14 @@
 package dev.mulberry.engine;
 
-import dev.mulberry.clock.HybridTimestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encodes entries as releases 0.4.0 and 0.5.0 did. It does not use the generated encoders, whose commands gain fields. */
+/** Encodes entries as releases 0.4.0 to 0.6.0 did. It avoids the generated encoders, whose commands gain fields. */
 final class ReleasedEntryEncoder {
     private static final int SCHEMA_ID = 2;
     private static final int MESSAGE_HEADER_BYTES = 8;
-    private static final int ENTRY_HEADER_BYTES = MESSAGE_HEADER_BYTES + Command.ENTRY_HEADER.getBlockLength();
     private static final long[] EDGE_VALUES = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, 1_000_000_000_000_000L};
 
     /** Each digit of {@code fieldSizes} is the size of one field in bytes. */
@@ -36,7 +34,12 @@ final class ReleasedEntryEncoder {
         VERSION_4_MASS_CANCEL(6, "4848118"),
         CLOSE(25, "44"),
         ADVANCE_FRONTIER(30, ""),
-        INSTRUMENT(31, "8441");
+        INSTRUMENT(31, "8441"),
+        VERSION_5_ENTRY_HEADER(1, "88188144"),
+        VERSION_5_POST(2, "484188848"),
+        VERSION_5_ORDER(4, "48411888448"),
+        EARLY_MASS_CANCEL(32, "48481"),
+        OPERATOR_CUTOFF(33, "884114");
 
         private final int templateId;
         private final String fieldSizes;
@@ -51,13 +54,15 @@ final class ReleasedEntryEncoder {
         }
     }
 
-    private final ByteBuffer bytes =
-            ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN).position(ENTRY_HEADER_BYTES);
+    private final ByteBuffer bytes = ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN);
+    private final Command entryHeader;
     private final int schemaVersion;
     private int commandOffset;
 
     ReleasedEntryEncoder(int schemaVersion) {
         this.schemaVersion = schemaVersion;
+        entryHeader = schemaVersion < 5 ? Command.ENTRY_HEADER : Command.VERSION_5_ENTRY_HEADER;
+        bytes.position(MESSAGE_HEADER_BYTES + entryHeader.getBlockLength());
     }
 
     void addCommand(Command command, long... fields) {
@@ -84,21 +89,10 @@ final class ReleasedEntryEncoder {
     }
 
     /** Applies the commands as one entry, and starts the next. */
-    void applyTo(
-            ShardEngine engine,
-            int rulesVersion,
-            boolean stamped,
-            long wallNanos,
-            long shardTimeNanos,
-            boolean verified) {
+    void applyTo(ShardEngine engine, int rulesVersion, long... headerFields) {
         int length = bytes.position();
         bytes.position(0);
-        putMessage(
-                Command.ENTRY_HEADER,
-                rulesVersion,
-                stamped ? wallNanos : HybridTimestamp.UNSTAMPED,
-                shardTimeNanos,
-                verified ? 1 : 0);
+        putMessage(entryHeader, rulesVersion, headerFields);
         engine.apply(new UnsafeBuffer(bytes), 0, length);
     }
 

@@ -16,6 +16,7 @@ import static dev.mulberry.engine.ReleasedEntryEncoder.Command.POST;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.RETIRE_SITE;
 import static dev.mulberry.engine.ReleasedEntryEncoder.Command.SITE_CONTACT;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.ReleasedEntryEncoder.Command;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seeded command logs for three sites under the released rules versions, with faults, damaged commands and equal ids at two
@@ -45,6 +47,13 @@ final class ReleasedRulesRun {
 
     private record Target(int accountId, long requestId, int instrumentId) {}
 
+    private record MassCancel(int accountId, long requestId, int instrumentId, long acceptanceTimestamp) {}
+
+    private record OperatorChange(long wallNanos, int accountId, int cancelPostings, int operatorSite, int sequence) {}
+
+    /** The parameters of a run that reaches rules version 5. Other runs draw no random numbers for them. */
+    private record Version5Parameters(int massCancelPercent, boolean hasClockIds, int clockStepIndex) {}
+
     final Set<EventType> eventTypes = EnumSet.noneOf(EventType.class);
     final Site[] sites = new Site[SITE_COUNT];
 
@@ -53,6 +62,10 @@ final class ReleasedRulesRun {
     private final Random random;
     private final int initialRulesVersion;
     private final int version4Step;
+    private final int version5Step;
+    private final @Nullable Version5Parameters version5;
+    private final List<MassCancel> massCancels = new ArrayList<>();
+    private final List<OperatorChange> operatorChanges = new ArrayList<>();
     private final int instrumentCount;
     private final int priceCount;
     private final int maxRequestsPerEntry;
@@ -66,6 +79,9 @@ final class ReleasedRulesRun {
     private final long[] policy;
     private int step;
     private long nowNanos;
+    private long clockStepNanos;
+    private @Nullable MassCancel unshippedMassCancel;
+    private int repeatStep;
     private long lastRequestId = 1;
     private long digest;
     private int closeCount;
@@ -79,6 +95,7 @@ final class ReleasedRulesRun {
         private final long clockOffsetNanos = random.nextInt(maxClockOffsetMillis + 1) * MILLISECOND;
         private final int incarnation;
         private int healStep;
+        private int operatorChangeCount;
 
         Site(int site, int incarnation) {
             this.incarnation = incarnation;
@@ -103,11 +120,16 @@ final class ReleasedRulesRun {
         }
     }
 
-    /** With a {@code maxRulesVersion} of 4, every fourth seed starts under an older version. */
+    /** With a {@code maxRulesVersion} of 4 or 5, every fourth seed starts under an older version. */
     ReleasedRulesRun(long seed, int maxRulesVersion) {
         entry = new ReleasedEntryEncoder(maxRulesVersion);
         int upgradeStep = seed % 4 == 0 ? STEP_COUNT / 3 : 0;
-        version4Step = maxRulesVersion < 4 ? Integer.MAX_VALUE : upgradeStep;
+        version4Step = switch (maxRulesVersion) {
+            case 3 -> Integer.MAX_VALUE;
+            case 4 -> upgradeStep;
+            default -> seed % 8 == 0 ? STEP_COUNT / 6 : 0;
+        };
+        version5Step = maxRulesVersion < 5 ? Integer.MAX_VALUE : upgradeStep;
         random = new Random(KeyHash.combine(seed, 1));
         initialRulesVersion = pickValue(1, 2, 3, 3, 3, 3);
         instrumentCount = pickValue(1, 2, 30);
@@ -121,6 +143,9 @@ final class ReleasedRulesRun {
         maxClockOffsetMillis = pickValue(0, 600);
         retirementStep = random.nextInt(2 * STEP_COUNT);
         policy = new long[] {0, pickValue(0, 1, 2, 3, 3, 3), 0, pickValue(0, 33, 70, 99), pickValue(10, 150, 1000)};
+        version5 = maxRulesVersion < 5
+                ? null
+                : new Version5Parameters(pickValue(0, 2, 10, 40), hasChance(50), random.nextInt(3 * STEP_COUNT));
         Arrays.setAll(sites, site -> new Site(site, 0));
     }
 
@@ -150,15 +175,53 @@ final class ReleasedRulesRun {
                 addRequest();
             }
             addControlCommand(site);
+            if (version5 != null && step >= version5Step) {
+                addVersion5Commands(sites[site], version5);
+            }
             applyEntry(sites[site]);
         }
         return "%016x".formatted(digest);
     }
 
     private void applyEntry(Site site) {
-        long wallNanos = START_WALL_NANOS + nowNanos + site.clockOffsetNanos;
+        boolean stamped = !hasChance(2);
+        long verified = hasChance(1) ? 0 : 1;
+        long wallNanos = getWallNanos(site);
+        if (version5 == null) {
+            entry.applyTo(
+                    site.engine,
+                    isVersion4() ? 4 : initialRulesVersion,
+                    stamped ? wallNanos : HybridTimestamp.UNSTAMPED,
+                    nowNanos,
+                    verified);
+            return;
+        }
+        int localSite = site.engine.getSettings().site();
+        long uncertaintyNanos = pickValue(0, 1, 200) * MILLISECOND;
+        boolean hasReferenceTime = stamped || hasChance(50);
         entry.applyTo(
-                site.engine, isVersion4() ? 4 : initialRulesVersion, !hasChance(2), wallNanos, nowNanos, !hasChance(1));
+                site.engine,
+                step >= version5Step + (version5Step == 0 ? 0 : 20 * localSite)
+                        ? 5
+                        : isVersion4() ? 4 : initialRulesVersion,
+                stamped ? wallNanos : HybridTimestamp.UNSTAMPED,
+                nowNanos,
+                verified,
+                hasReferenceTime ? wallNanos - uncertaintyNanos : HybridTimestamp.UNSTAMPED,
+                hasReferenceTime ? wallNanos + uncertaintyNanos : HybridTimestamp.UNSTAMPED,
+                hasChance(1) ? 1 : 0,
+                pickSilenceMillis(localSite, (localSite + 1) % SITE_COUNT),
+                pickSilenceMillis(localSite, (localSite + 2) % SITE_COUNT));
+    }
+
+    private long getWallNanos(Site site) {
+        return START_WALL_NANOS + nowNanos + site.clockOffsetNanos + clockStepNanos;
+    }
+
+    private int pickSilenceMillis(int site, int peer) {
+        boolean partitioned =
+                step > 0 && sites[peer] != null && step < Math.max(sites[site].healStep, sites[peer].healStep);
+        return partitioned ? pickValue(90, 150, 2000) : pickValue(0, 10, 40);
     }
 
     private void addImports(int site) {
@@ -225,7 +288,9 @@ final class ReleasedRulesRun {
         int quantity = 1 + random.nextInt(isPost || hasChance(5) ? maxQuantity : 60);
         int minQuantity = hasChance(minimumPercent) ? 1 + random.nextInt(quantity) : 0;
         int timeInForce = pickValue(0, 0, 1, 2, 2);
-        if (isPost) {
+        if (version5 != null) {
+            addVersion5PostOrOrder(name, isPost, side, timeInForce, quantity, minQuantity);
+        } else if (isPost) {
             entry.addCommand(
                     POST,
                     name.accountId(),
@@ -311,6 +376,151 @@ final class ReleasedRulesRun {
                 random.nextInt(2),
                 random.nextInt(2),
                 pickValue(0, 0, 50, 3000));
+    }
+
+    private void addVersion5PostOrOrder(
+            Target name, boolean isPost, int side, int timeInForce, int quantity, int minQuantity) {
+        if (!isPost) {
+            entry.addCommand(
+                    Command.VERSION_5_ORDER,
+                    name.accountId(),
+                    name.requestId(),
+                    name.instrumentId(),
+                    side,
+                    timeInForce,
+                    pickPrice(),
+                    quantity,
+                    minQuantity,
+                    pickValue(0, 50, 250),
+                    pickValue(0, 5, 500, 10_000),
+                    hasChance(15) ? getWallNanos(sites[0]) - pickValue(1, 100, 3000) * MILLISECOND : 0);
+            return;
+        }
+        long[] fields = {
+            name.accountId(),
+            name.requestId(),
+            name.instrumentId(),
+            side,
+            pickPrice(),
+            quantity,
+            minQuantity,
+            pickValue(0, 0, 0, 100),
+            hasChance(5) ? pickTarget().requestId() : 0
+        };
+        entry.addCommand(Command.VERSION_5_POST, fields);
+        if (hasChance(8)) {
+            // A replacement with equal terms inherits the time priority.
+            entry.addCommand(CANCEL, name.accountId(), ++lastRequestId, name.instrumentId(), name.requestId());
+            fields[1] = ++lastRequestId;
+            fields[fields.length - 1] = name.requestId();
+            entry.addCommand(Command.VERSION_5_POST, fields);
+        }
+    }
+
+    private void addVersion5Commands(Site site, Version5Parameters parameters) {
+        if (step == parameters.clockStepIndex()) {
+            clockStepNanos = pickValue(-20_000, -3000, -3000, 40_000) * MILLISECOND;
+        }
+        if (hasChance(1)) {
+            nowNanos += pickValue(0, 300, 1500) * MILLISECOND;
+        }
+        if (unshippedMassCancel != null) {
+            repeatUnshippedMassCancel(site, unshippedMassCancel);
+        }
+        if (parameters.hasClockIds()) {
+            lastRequestId = Math.max(lastRequestId, getWallNanos(site) / 1000);
+        }
+        if (hasChance(parameters.massCancelPercent())) {
+            addVersion5MassCancel(site);
+        }
+        if (hasChance(parameters.massCancelPercent())) {
+            addEarlyMassCancel(site);
+        }
+        if (random.nextInt(250) == 0) {
+            operatorChanges.add(new OperatorChange(
+                    getWallNanos(site) + pickValue(0, 0, 0, -2000, 5000) * MILLISECOND,
+                    pickValue(Integer.MAX_VALUE, random.nextInt(ACCOUNT_COUNT)),
+                    pickValue(0, 1, 1),
+                    site.engine.getSettings().site(),
+                    operatorChanges.size() + 1));
+        }
+        if (site.operatorChangeCount < operatorChanges.size() && step >= site.healStep && hasChance(30)) {
+            OperatorChange change = operatorChanges.get(site.operatorChangeCount++);
+            entry.addCommand(
+                    Command.OPERATOR_CUTOFF,
+                    1,
+                    change.wallNanos(),
+                    change.accountId(),
+                    change.cancelPostings(),
+                    change.operatorSite(),
+                    change.sequence());
+        }
+    }
+
+    /** Adds a first copy, or a resend with or without the age of the first copy. */
+    private void addVersion5MassCancel(Site site) {
+        boolean isResend = !massCancels.isEmpty() && hasChance(35);
+        if (!isResend) {
+            Target target = pickTarget();
+            massCancels.add(new MassCancel(
+                    hasChance(50) ? 0 : target.accountId(),
+                    ++lastRequestId,
+                    pickValue(-1, -1, target.instrumentId()),
+                    getWallNanos(site)));
+            if (unshippedMassCancel == null && hasChance(10)) {
+                unshippedMassCancel = massCancels.getLast();
+                site.healStep = step + 60;
+                repeatStep = step + 40;
+            }
+        }
+        MassCancel massCancel = isResend ? pickMassCancel() : massCancels.getLast();
+        long ageMillis = (getWallNanos(site) - massCancel.acceptanceTimestamp()) / MILLISECOND;
+        entry.addCommand(
+                Command.VERSION_4_MASS_CANCEL,
+                massCancel.accountId(),
+                massCancel.requestId(),
+                massCancel.instrumentId(),
+                0,
+                0,
+                isResend ? random.nextInt(2) : 0,
+                isResend ? pickValue(0, 1, 1) * ageMillis : pickValue(-2, -2, 0));
+    }
+
+    /** Repeats a partitioned site's mass cancel without its age, which holds the account's later postings until the heal. */
+    private void repeatUnshippedMassCancel(Site site, MassCancel massCancel) {
+        nowNanos += 60 * MILLISECOND;
+        if (step >= repeatStep && step >= site.healStep) {
+            entry.addCommand(
+                    Command.VERSION_4_MASS_CANCEL,
+                    massCancel.accountId(),
+                    massCancel.requestId(),
+                    massCancel.instrumentId(),
+                    0,
+                    0,
+                    1,
+                    0);
+            unshippedMassCancel = null;
+        }
+    }
+
+    private void addEarlyMassCancel(Site site) {
+        if (massCancels.isEmpty()) {
+            return;
+        }
+        MassCancel massCancel = pickMassCancel();
+        boolean unsolicited = hasChance(10);
+        entry.addCommand(
+                Command.EARLY_MASS_CANCEL,
+                massCancel.accountId(),
+                unsolicited ? Long.MAX_VALUE : massCancel.requestId(),
+                unsolicited ? -1 : massCancel.instrumentId(),
+                unsolicited ? getWallNanos(site) - 200 * MILLISECOND : massCancel.acceptanceTimestamp(),
+                hasChance(30) ? 1 : 0);
+    }
+
+    private MassCancel pickMassCancel() {
+        return massCancels.get(
+                massCancels.size() - 1 - random.nextInt(Math.min(massCancels.size(), pickValue(1, 3, 100))));
     }
 
     private boolean isVersion4() {

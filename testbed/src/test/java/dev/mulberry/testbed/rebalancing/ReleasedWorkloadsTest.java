@@ -14,8 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares the events of the workloads under rules versions 3 and 4 with those of releases 0.4.0 and 0.5.0. After a change to a workload,
- * {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine is first on the class path.
+ * Compares the events of the workloads under rules versions 3 to 5 with those of releases 0.4.0 to 0.6.0. After a change
+ * to a workload, {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine is first
+ * on the class path.
  */
 class ReleasedWorkloadsTest {
     private static final PolicySettings POLICY = new PolicySettings(PolicyKind.FORECAST, 0, 70, 1000);
@@ -48,6 +49,18 @@ class ReleasedWorkloadsTest {
     })
     void rulesVersion4GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
         assertThat(computeDigest(kind, 4)).isEqualTo(expectedDigest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OPEN, f133d3cd1d483e94",
+        "SCARCE, 1528b32d4e5f7bac",
+        "BLOCKS, d5820530efa4d9e5",
+        "QUOTES, d80e5fa9e418b0bb",
+        "BURSTY, c1a6e973cb39d637"
+    })
+    void rulesVersion5GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
+        assertThat(computeDigest(kind, 5)).isEqualTo(expectedDigest);
     }
 
     private static String computeDigest(WorkloadKind kind, int rulesVersion) {
