@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 /** A short {@code open} workload, scaled to the machine. */
 @Command(
         name = "demo",
-        description = "Trade through a short market open on three local sites. Exit 0 if every promise held.")
+        description = "Trade through a short market open on three local sites. Exit 0 if every answer was right.")
 final class DemoCommand implements Callable<Integer> {
     /** Long enough for the hot instrument's demand to visit all three sites. */
     private static final Duration DURATION = Duration.ofSeconds(12);

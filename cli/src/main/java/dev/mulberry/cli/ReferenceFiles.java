@@ -11,13 +11,12 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Secrets;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +59,7 @@ final class ReferenceFiles {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
         Map<String, InstrumentDefinition> instrumentsBySymbol = new LinkedHashMap<>();
+        IdentifierCheck identifiers = new IdentifierCheck(List.of(existingSymbols, listSymbols(file)));
         List<String> notes = CsvFile.readRows(
                 file, List.of(SYMBOL), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
                     String symbol = row.getRequiredText(SYMBOL);
@@ -67,11 +67,11 @@ final class ReferenceFiles {
                         throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
                     }
                     if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
-                        requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol));
+                        requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol), identifiers);
                     }
                     InstrumentDefinition instrument = new InstrumentDefinition(
                             symbol,
-                            parseTickSize(row),
+                            row.hasValue(TICK_SIZE) ? TickSizes.parseTickSize(row, TICK_SIZE) : null,
                             parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
                             parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY));
                     if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
@@ -126,9 +126,20 @@ final class ReferenceFiles {
         return text.toString();
     }
 
-    private static void requirePlausibleSymbol(String symbol, String firstSpelling) {
+    private static Set<String> listSymbols(Path file) throws IOException {
+        Set<String> symbols = new HashSet<>();
+        CsvFile.scanRows(file, List.of(SYMBOL), row -> {
+            symbols.add(row.getText(SYMBOL));
+            return true;
+        });
+        return symbols;
+    }
+
+    private static void requirePlausibleSymbol(String symbol, String firstSpelling, IdentifierCheck identifiers) {
         Optional<String> problem = symbol.equals(firstSpelling)
-                ? SpreadsheetArtifacts.describeArtifact(symbol).map(artifact -> "looks like " + artifact)
+                ? SpreadsheetArtifacts.describeArtifact(symbol)
+                        .map(artifact -> "looks like " + artifact)
+                        .or(() -> identifiers.describeDamage(symbol))
                 : Optional.of("differs from '" + firstSpelling + "' only in letter case");
         if (problem.isPresent()) {
             throw new IllegalArgumentException("symbol '" + symbol + "' " + problem.get()
@@ -150,18 +161,6 @@ final class ReferenceFiles {
                 secret,
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
                 parseLimit(row, MAX_RATE, Integer.MAX_VALUE));
-    }
-
-    private static @Nullable Long parseTickSize(CsvRow row) {
-        if (!row.hasValue(TICK_SIZE)) {
-            return null;
-        }
-        BigDecimal tickSize = row.getDecimal(TICK_SIZE);
-        if (tickSize.signum() < 0 || tickSize.stripTrailingZeros().scale() > Prices.DECIMALS) {
-            throw new IllegalArgumentException(TICK_SIZE + " must be 0 (none) or positive, with at most "
-                    + Prices.DECIMALS + " decimals: " + tickSize);
-        }
-        return Prices.fromDecimal(tickSize);
     }
 
     private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {

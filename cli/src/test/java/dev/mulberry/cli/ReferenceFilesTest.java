@@ -1,17 +1,91 @@
 package dev.mulberry.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.client.model.InstrumentDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReferenceFilesTest {
+    private static final String CUSIPS = "037833100 912828U81 594918104 17275R102 38259P508";
+
+    @TempDir
+    private Path instrumentDirectory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            37833100                               | CUSIP 037833100
+            912828u81                              | CUSIP 912828U81
+            594918104 17275R102 38259P509          | other CUSIPs
+            594918104 17275R102 3825P508           | other CUSIPs
+            US0378331005 US5949181045 US0378331006 | other ISINs
+            B0YBKJ7 263494                         | SEDOL 0263494
+            """)
+    void damagedIdentifierIsRefused(String symbols, String expectedCause) {
+        assertThatThrownBy(() -> readSymbols(symbols, Set.of(), Set.of()))
+                .hasMessageContainingAll(expectedCause, "--accept-symbol");
+    }
+
+    @Test
+    void identifierIsJudgedByTheSymbolsThatTheVenueHas() throws IOException {
+        assertThat(readSymbols("38259P509", Set.of(), Set.of())).hasSize(1);
+        assertThatThrownBy(() -> readSymbols("38259P509", Set.of(CUSIPS.split(" ")), Set.of()))
+                .hasMessageContaining("other CUSIPs");
+        assertThat(readSymbols("38259P509", Set.of(CUSIPS.split(" ")), Set.of("38259P509")))
+                .hasSize(1);
+    }
+
+    @Test
+    void tickersBesideIdentifiersAndSerialNumbersLoad() throws IOException {
+        String serialNumbers =
+                IntStream.range(100_000, 101_000).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+
+        assertThat(readSymbols(CUSIPS + " UST10Y BUND-30 US0378331005 0263494", Set.of(), Set.of()))
+                .hasSize(9);
+        assertThat(readSymbols(serialNumbers, Set.of(), Set.of())).hasSize(1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1/256, 390625",
+        "0.00390625, 390625",
+        "3.90625E-03, 390625",
+        "0.005, 500000",
+        "3/100, 3000000",
+        "2.5, 250000000",
+        "0, 0"
+    })
+    void exactTickSizeLoads(String text, long expectedTickSize) throws IOException {
+        assertThat(readInstruments("symbol,tick_size\nX," + text, Set.of(), Set.of())
+                        .getFirst()
+                        .tickSize())
+                .isEqualTo(expectedTickSize);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.003906, rounded",
+        "3.91E-03, rounded",
+        "0.03, rounded",
+        "0.016, rounded",
+        "1/512, 8 decimals",
+        "1/3, 8 decimals"
+    })
+    void inexactTickSizeIsRefused(String text, String expectedCause) {
+        assertThatThrownBy(() -> readInstruments("symbol,tick_size\nX," + text, Set.of(), Set.of()))
+                .hasMessageContainingAll("line 2", text, expectedCause);
+    }
+
     @Test
     void errorForARowWithAnotherSeparatorOmitsItsSecret(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("accounts.csv"), "account,role,secret\na-2;trader;password1\n");
@@ -37,5 +111,16 @@ class ReferenceFilesTest {
                 .hasMessageNotContaining("password1")
                 .rootCause()
                 .hasMessageNotContaining("password1");
+    }
+
+    private List<InstrumentDefinition> readSymbols(
+            String symbols, Set<String> existingSymbols, Set<String> acceptedSymbols) throws IOException {
+        return readInstruments("symbol\n" + symbols.replace(' ', '\n'), existingSymbols, acceptedSymbols);
+    }
+
+    private List<InstrumentDefinition> readInstruments(
+            String text, Set<String> existingSymbols, Set<String> acceptedSymbols) throws IOException {
+        Path file = Files.writeString(instrumentDirectory.resolve("instruments.csv"), text);
+        return ReferenceFiles.readInstruments(file, List.of(), existingSymbols, acceptedSymbols, _ -> {});
     }
 }
