@@ -124,6 +124,7 @@ final class Follower implements Role {
 
     void onTimeoutNow(long leaderLastIndex) {
         if (state.log.getLastIndex() == leaderLastIndex && isEligible() && state.recovery.isRecovered()) {
+            state.plannedElectionCount++;
             Candidate.startElection(state);
         }
     }

@@ -295,6 +295,7 @@ public final class RaftGroup {
         return new RaftStatus(
                 role.getName(),
                 getTerm(),
+                state.plannedElectionCount,
                 role.getLeaderId(),
                 state.log.getLastIndex(),
                 getCommitIndex(),

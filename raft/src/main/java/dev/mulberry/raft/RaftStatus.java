@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * An immutable view of one replica, for operators and placement.
  *
+ * @param plannedElectionCount the terms that this replica has begun, since its start, for a leadership transfer
  * @param leaderId the leader that this replica follows or is, or {@link RaftGroup#NO_NODE}
  * @param configuration the newest members that this replica knows; empty if it knows none
  * @param awaitedNodeIds the nodes whose answer would end the wait
@@ -14,6 +15,7 @@ import java.util.List;
 public record RaftStatus(
         RoleName role,
         long term,
+        long plannedElectionCount,
         int leaderId,
         long lastIndex,
         long commitIndex,

@@ -22,6 +22,9 @@ final class ReplicaState {
     /** The monotonic time of the call in progress. */
     long nowNanos;
 
+    /** The elections that this replica has started because its leader handed over. */
+    long plannedElectionCount;
+
     boolean preferNotToLead;
     boolean degraded;
     DiskSpace diskSpace = DiskSpace.SUFFICIENT;

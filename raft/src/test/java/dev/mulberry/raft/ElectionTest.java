@@ -104,6 +104,18 @@ class ElectionTest {
     }
 
     @Test
+    void transferCountsAsPlannedOnlyOnceItRaisesTheTerm() {
+        RaftStatus initial = cluster.getNode(2).group.getStatus();
+        cluster.runUntil(() -> cluster.getNode(1).group.transferLeadership(2));
+
+        assertThat(cluster.getNode(2).group.getStatus().plannedElectionCount())
+                .isEqualTo(initial.plannedElectionCount());
+        cluster.runUntil(() -> cluster.getNode(2).group.getTerm() > initial.term());
+        assertThat(cluster.getNode(2).group.getStatus().plannedElectionCount())
+                .isEqualTo(initial.plannedElectionCount() + 1);
+    }
+
+    @Test
     void failedTransferKeepsTheCommandsProposedMeanwhile() {
         TestNode leader = cluster.getNode(1);
         assertThat(leader.group.transferLeadership(2)).isTrue();

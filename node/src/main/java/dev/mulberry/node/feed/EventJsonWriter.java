@@ -3,6 +3,7 @@ package dev.mulberry.node.feed;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -50,14 +51,21 @@ final class EventJsonWriter {
         return buffer;
     }
 
-    /** Writes the object at offset 0 of the buffer, and returns its length. */
-    int writeFields(Event event, boolean includeOrderFields) {
+    /**
+     * Writes the object at offset 0 of the buffer, and returns its length.
+     *
+     * @param isMakerView whether the reader is the dealer of a fill, who gets its own side and no field of the order
+     */
+    int writeFields(Event event, boolean isMakerView) {
         length = 0;
         writeNumber(OBJECT_START, event.getWallNanos());
         for (Member member : Objects.requireNonNull(MEMBERS_BY_TYPE.get(event.getType()))) {
-            if (includeOrderFields || !ORDER_FIELDS.contains(member.field())) {
+            if (!isMakerView || !ORDER_FIELDS.contains(member.field())) {
                 switch (member.field()) {
-                    case SIDE -> writeName(member.prefix(), event.getSide());
+                    case SIDE ->
+                        writeName(
+                                member.prefix(),
+                                isMakerView ? Books.getOppositeSide(event.getSide()) : event.getSide());
                     case REASON -> writeName(member.prefix(), event.getReason());
                     default -> writeNumber(member.prefix(), event.get(member.field()));
                 }

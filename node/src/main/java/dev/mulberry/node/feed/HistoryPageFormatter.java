@@ -50,7 +50,7 @@ public final class HistoryPageFormatter {
             LoggedEvent logged = events.get(row);
             logged.decodeInto(event);
             int length = json.writeFields(
-                    event, accountId == ReportWriter.ALL_ACCOUNTS || accountId == event.getAccountId());
+                    event, accountId != ReportWriter.ALL_ACCOUNTS && accountId != event.getAccountId());
             rows.next()
                     .origin((short) logged.origin())
                     .position(logged.position())

@@ -7,10 +7,12 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class EventJsonWriterTest {
@@ -27,9 +29,22 @@ class EventJsonWriterTest {
         expected.putAll(event.toFieldMap());
         EventJsonWriter writer = new EventJsonWriter();
 
-        int length = writer.writeFields(event, true);
+        int length = writer.writeFields(event, /* isMakerView= */ false);
 
         assertThat(writer.getBuffer().getStringWithoutLengthAscii(0, length))
                 .isEqualTo(new ObjectMapper().writeValueAsString(expected));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, SELL", "SELL, BUY"})
+    void dealerReadsItsOwnSideOfAFill(Side orderSide, Side dealerSide) {
+        Event fill = new Event().reset(EventType.FILL).set(EventField.SIDE, orderSide.value());
+        EventJsonWriter writer = new EventJsonWriter();
+
+        int length = writer.writeFields(fill, /* isMakerView= */ true);
+
+        assertThat(writer.getBuffer().getStringWithoutLengthAscii(0, length))
+                .contains("\"side\":\"" + dealerSide + "\"")
+                .doesNotContain("remaining_quantity");
     }
 }

@@ -82,18 +82,27 @@ final class SummaryFormatter {
         appendLine("Violations", formatCount("violation_count"));
         report.required("violation_examples")
                 .forEach(example -> text.append("  ").append(example.asText()).append('\n'));
-        return text.append(
-                        report.required("violation_count").asLong() == 0
-                                ? "PASSED: every promise held"
-                                : "FAILED: a promise was broken")
-                .toString();
+        return text.append(describeVerdict()).toString();
+    }
+
+    private String describeVerdict() {
+        if (report.required("violation_count").asLong() != 0) {
+            return "FAILED: a promise was broken";
+        }
+        return isTargetMissed()
+                ? "PASSED: every answer was right, but the target of 5 ms was missed"
+                : "PASSED: every answer was right";
+    }
+
+    private boolean isTargetMissed() {
+        return report.required("fill_p99_ms").asDouble() >= TARGET_FILL_P99_MILLIS;
     }
 
     private String describeTarget() {
         if (report.required("fill_p99_ms").isNull()) {
             return NOT_MEASURED;
         }
-        String verdict = report.required("fill_p99_ms").asDouble() < TARGET_FILL_P99_MILLIS ? "met" : "missed";
+        String verdict = isTargetMissed() ? "missed" : "met";
         return report.required("host_steal_cores").asDouble() > MAX_VALID_STEAL_CORES
                 ? verdict + ", in an invalid run: the host withheld over " + MAX_VALID_STEAL_CORES + " cores"
                 : verdict + " at the fill p99";
