@@ -78,6 +78,7 @@
     <field name="cursor" id="4" type="cursor"/>
     <field name="confirmedPosition" id="5" type="int64" description="Of this site's origin log"/>
     <field name="receivedSequence" id="6" type="int64" sinceVersion="3" description="Of the last RequestBatch"/>
+    <field name="unreachableSiteMask" id="7" type="uint8"/>
   </sbe:message>
 
   <!-- FeedBatch item: an event of an account in the subscription's filter. -->

@@ -80,7 +80,7 @@
       <validValue name="EXPIRED" description="The order ended with remainingQuantity unfilled; see reason">4</validValue>
       <validValue name="REJECTED" description="The request changed nothing; see reason">5</validValue>
       <validValue name="AMEND_PENDING" description="The amend is logged and waits for other sites">6</validValue>
-      <validValue name="AMENDED" description="The amend is final; price and quantity are the new values">7</validValue>
+      <validValue name="AMENDED" description="The home has applied the amend; price and quantity are the new values. The price holds at each site from its arrival there">7</validValue>
       <validValue name="CANCEL_PENDING" description="This site stopped filling the target; other sites may still fill it">8</validValue>
       <validValue name="CANCELLED" description="No site can fill the target; filledQuantity is its final total, or -1 if only a status query can tell">9</validValue>
       <validValue name="SUSPENDED" description="The origin site stopped filling the posting">10</validValue>
@@ -402,6 +402,28 @@
     <field name="shard" id="1" type="uint8"/>
     <field name="origin" id="2" type="uint8"/>
     <field name="lastPosition" id="3" type="logPosition"/>
+  </sbe:message>
+
+  <!--
+    Gateway: sent to a dealer after SubscribeReports, and after each change. A listed site may lack the dealer's recent
+    amends and cancels, and fills at the terms that it has.
+  -->
+  <sbe:message name="UnreachableSites" id="26" sinceVersion="5">
+    <field name="siteMask" id="1" type="uint8" description="One bit for each site that some shard of this site has not heard for 1 s, or that is catching up"/>
+  </sbe:message>
+
+  <!-- Client: asks which sites may still lack an event, such as that of an AMENDED report. -->
+  <sbe:message name="PendingSitesQuery" id="48" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="origin" id="3" type="uint8"/>
+    <field name="position" id="4" type="logPosition"/>
+  </sbe:message>
+
+  <!-- Gateway: answers PendingSitesQuery. This site has every fill that a site without a bit made before it had the event. -->
+  <sbe:message name="PendingSites" id="49" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="siteMask" id="2" type="uint8" description="One bit for each site that has not acknowledged the event, unless its log is closed"/>
   </sbe:message>
 
   <!-- Gateway: ends any query, subscription or operator request. The client chooses each queryId. -->

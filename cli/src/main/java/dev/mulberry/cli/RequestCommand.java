@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Outcome;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -28,6 +31,8 @@ import picocli.CommandLine.Parameters;
 abstract class RequestCommand extends SessionCommand {
     /** Lets the local site answer even with {@code --wait 0}. */
     private static final int MIN_ANSWER_TIMEOUT_SECONDS = 2;
+
+    private static final long PENDING_SITES_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     @Parameters(index = "0", paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
     private String symbol = "";
@@ -81,6 +86,8 @@ abstract class RequestCommand extends SessionCommand {
             requireKnownTarget(handle.getOutcome().join(), resolution);
             if (request instanceof Cancel cancel && handle.getOutcome().join().reason() != Reason.NONE) {
                 requireCancellableTarget(session, cancel);
+            } else if (request instanceof Amend amend && amend.price() != Protocol.UNCHANGED) {
+                requirePriceAtAllSites(session, reports.getLast());
             }
         } else if (request.isCancel()) {
             String detail = reports.isEmpty()
@@ -104,6 +111,24 @@ abstract class RequestCommand extends SessionCommand {
                 .completeOnTimeout(Optional.empty(), timeoutSeconds, TimeUnit.SECONDS)
                 .thenApply(outcome -> outcome.orElseThrow(() ->
                         new MulberryException(Reason.OUTCOME_UNKNOWN, "no answer within " + timeoutSeconds + " s")));
+    }
+
+    private void requirePriceAtAllSites(Session session, Report amended) {
+        long deadlineNanos =
+                System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.max(waitSeconds, MIN_ANSWER_TIMEOUT_SECONDS));
+        List<Integer> pendingSites;
+        while (!(pendingSites = session.getPendingSites(amended.eventId()).join()).isEmpty()) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new MulberryException(
+                        Reason.UNAVAILABLE,
+                        "amend " + amended.requestId() + " is in force, but not final at site "
+                                + pendingSites.stream()
+                                        .map(Protocol::formatSite)
+                                        .collect(Collectors.joining(" and "))
+                                + ", which can fill at the previous price until it is reachable; to stop that, cancel the posting there with --site");
+            }
+            LockSupport.parkNanos(PENDING_SITES_POLL_NANOS);
+        }
     }
 
     /** The venue reports a finished amend as a closed target, while its posting stays live. */

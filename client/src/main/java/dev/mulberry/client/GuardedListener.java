@@ -81,6 +81,11 @@ final class GuardedListener implements SessionListener {
     }
 
     @Override
+    public void onSiteReachabilityChanged(int site, boolean reachable) {
+        runCallback("onSiteReachabilityChanged", () -> delegate.onSiteReachabilityChanged(site, reachable));
+    }
+
+    @Override
     public void onConnected(LogonDetails logon) {
         runCallback("onConnected", () -> delegate.onConnected(logon));
     }

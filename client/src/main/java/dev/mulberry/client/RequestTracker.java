@@ -173,6 +173,11 @@ final class RequestTracker implements SessionListener {
     }
 
     @Override
+    public void onSiteReachabilityChanged(int site, boolean reachable) {
+        delegate.onSiteReachabilityChanged(site, reachable);
+    }
+
+    @Override
     public void onConnected(LogonDetails newLogon) {
         requestIds = RequestIds.getForAccount(newLogon);
         logon = newLogon;

@@ -5,6 +5,7 @@ import dev.mulberry.client.history.EventSubscription;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
@@ -198,6 +199,14 @@ public final class Session implements AutoCloseable {
         var unused = result.whenComplete(
                 (value, failure) -> driver.enqueueTask(() -> driver.getCore().endQuery(query)));
         return result;
+    }
+
+    /**
+     * Reads which sites may still lack {@code event}. For that of an {@code AMENDED} report, those sites can fill at the previous
+     * price. The new price is final once the list is empty, which takes one round trip unless a site is unreachable.
+     */
+    public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
+        return sendQuery(Queries.readPendingSites(event));
     }
 
     /** Reads where the quantity of each posting is. A dealer sees its own postings, an operator all. */

@@ -1,5 +1,8 @@
 package dev.mulberry.protocol;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Limits and sentinel values of the client protocol that the SBE schema cannot express. */
 public final class Protocol {
     /** Changes only with an incompatible change; compatible additions raise the schema version instead. */
@@ -55,6 +58,14 @@ public final class Protocol {
     /** Returns the name ({@code a}, {@code b} or {@code c}) of site 0, 1 or 2. */
     public static String formatSite(int site) {
         return Character.toString('a' + site);
+    }
+
+    /** Returns the sites whose bits {@code siteMask} has, in ascending order. */
+    public static List<Integer> listSites(int siteMask) {
+        return IntStream.range(0, MAX_SITE_COUNT)
+                .filter(site -> (siteMask & (1 << site)) != 0)
+                .boxed()
+                .toList();
     }
 
     public static int getSite(int nodeId) {

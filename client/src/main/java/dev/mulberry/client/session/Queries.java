@@ -21,6 +21,9 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.PendingSitesDecoder;
+import dev.mulberry.protocol.PendingSitesQueryEncoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.QuotaQueryEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
@@ -90,6 +93,26 @@ public final class Queries {
 
     public static Query<List<Report>> readRequestStatus(Instrument instrument, long requestId) {
         return new RequestStatusQuery(instrument, requestId, /* minTimestamp= */ 0);
+    }
+
+    public static Query<List<Integer>> readPendingSites(EventId event) {
+        return new Query<>() {
+            @Override
+            void encodeQuery(long queryId, Cursors cursors, FrameWriter writer) {
+                writer.endFrame(writer.beginFrame(new PendingSitesQueryEncoder())
+                        .queryId(queryId)
+                        .shard((short) event.shard())
+                        .origin((short) event.origin())
+                        .position(event.position()));
+            }
+
+            @Override
+            void onAnswer(Frame frame, Cursors cursors) {
+                getResult()
+                        .complete(Protocol.listSites(
+                                frame.decode(new PendingSitesDecoder()).siteMask()));
+            }
+        };
     }
 
     public static Query<List<PostingQuota>> readQuota(Instrument instrument) {

@@ -20,6 +20,7 @@ import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.LogClosedDecoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.OperatorResponseDecoder;
+import dev.mulberry.protocol.PendingSitesDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QueryRejectedDecoder;
 import dev.mulberry.protocol.QuotaDecoder;
@@ -32,6 +33,7 @@ import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import dev.mulberry.protocol.UnreachableSitesDecoder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +65,7 @@ public final class SessionCore {
     private final CancelRelay cancelRelay;
     private final OffRouteCancels offRouteCancels;
     private final ReportStream reports;
+    private final SiteReachability siteReachability = new SiteReachability();
     private final ReportWindow window;
     private final StreamStart streamStart = new StreamStart();
     private final long connectDeadlineNanos;
@@ -404,6 +407,7 @@ public final class SessionCore {
                     reports.onStreamPositions(frame);
                     requests.sendHeldRequests(links.getWriter());
                 }
+                case UnreachableSitesDecoder.TEMPLATE_ID -> siteReachability.onUnreachableSites(frame, listener);
                 case LogClosedDecoder.TEMPLATE_ID -> reports.onLogClosed(frame);
                 case RequestRejectedDecoder.TEMPLATE_ID -> {
                     frame.decode(requestRejected);
@@ -430,6 +434,7 @@ public final class SessionCore {
                         HistoryPageDecoder.TEMPLATE_ID,
                         InstrumentListDecoder.TEMPLATE_ID,
                         OperatorResponseDecoder.TEMPLATE_ID,
+                        PendingSitesDecoder.TEMPLATE_ID,
                         QuotaDecoder.TEMPLATE_ID,
                         RequestIdStatusDecoder.TEMPLATE_ID,
                         RequestStatusDecoder.TEMPLATE_ID,

@@ -63,6 +63,12 @@ public interface SessionListener {
     /** Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void. */
     default void onHistoryLost(EventId lastSurvivor) {}
 
+    /**
+     * Tells a dealer that the session's site has lost contact with {@code site}, or has regained it and caught up. In between,
+     * {@code site} may fill at prices that were amended since, and postings that were cancelled, until they are suspended.
+     */
+    default void onSiteReachabilityChanged(int site, boolean reachable) {}
+
     /** Reports the first logon, and each move to another node. */
     default void onConnected(LogonDetails logon) {}
 

@@ -13,7 +13,10 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MessageBounds;
+import dev.mulberry.protocol.PendingSitesEncoder;
+import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
@@ -58,6 +61,7 @@ final class QueryServer {
         new FrameReader().read(copy, 0, copy.capacity(), frame -> {
             boolean readsEngine = frame.getTemplateId() == BookQueryDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID
+                    || frame.getTemplateId() == PendingSitesQueryDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == QuotaQueryDecoder.TEMPLATE_ID;
             QueryStep step = new QueryStep(
                     shard,
@@ -96,6 +100,11 @@ final class QueryServer {
             case RequestIdQueryDecoder.TEMPLATE_ID -> {
                 RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
                 queueRead(step, ROWS_PER_LOOKUP, () -> sendRequestIdStatus(step, query));
+            }
+            case PendingSitesQueryDecoder.TEMPLATE_ID -> {
+                PendingSitesQueryDecoder query = frame.decode(new PendingSitesQueryDecoder());
+                int origin = MessageBounds.checkField("origin", query.origin(), 0, Protocol.MAX_SITE_COUNT - 1);
+                queueRead(step, ROWS_PER_LOOKUP, () -> sendPendingSites(step, query, origin));
             }
             case RequestStatusQueryDecoder.TEMPLATE_ID ->
                 queueRead(
@@ -144,6 +153,14 @@ final class QueryServer {
                 .queryId(query.queryId())
                 .mayHaveRun(Protocol.encodeBoolean(mayHaveRun))
                 .highestRequestId(engine.getHighestRequestId(step.accountId())));
+        step.sendLast(frames);
+    }
+
+    private void sendPendingSites(QueryStep step, PendingSitesQueryDecoder query, int origin) {
+        FrameWriter frames = new FrameWriter();
+        frames.endFrame(frames.beginFrame(new PendingSitesEncoder())
+                .queryId(query.queryId())
+                .siteMask(SiteMasks.findPendingSites(shard, origin, LogPosition.getIndex(query.position()))));
         step.sendLast(frames);
     }
 

@@ -216,6 +216,7 @@ final class Subscription {
                 .subscriptionId(id)
                 .sequence(++sentSequence)
                 .receivedSequence(receivedSequence)
+                .unreachableSiteMask(SiteMasks.findUnreachableSites(shard))
                 .appliedCommandNumber(appliedCommandNumber)
                 .putCursor(history.getEndPosition(0), history.getEndPosition(1), history.getEndPosition(2))
                 .confirmedPosition(history.getPosition(site, sentConfirmedIndex));

@@ -28,6 +28,7 @@ import dev.mulberry.protocol.MassCancelDecoder;
 import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OperatorRequestDecoder;
 import dev.mulberry.protocol.OrderDecoder;
+import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
@@ -248,6 +249,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case RequestStatusQueryDecoder.TEMPLATE_ID -> queries.onRequestStatusQuery(session, frame);
                 case BookQueryDecoder.TEMPLATE_ID -> queries.onBookQuery(session, frame);
                 case UnsubscribeDecoder.TEMPLATE_ID -> queries.onUnsubscribe(session, frame);
+                case PendingSitesQueryDecoder.TEMPLATE_ID -> queries.onPendingSitesQuery(session, frame);
                 case QuotaQueryDecoder.TEMPLATE_ID -> queries.onQuotaQuery(session, frame);
                 case HistoryQueryDecoder.TEMPLATE_ID -> queries.onHistoryQuery(session, frame);
                 case DigestQueryDecoder.TEMPLATE_ID -> queries.onDigestQuery(session, frame);

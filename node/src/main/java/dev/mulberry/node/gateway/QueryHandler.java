@@ -17,8 +17,10 @@ import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.InstrumentListEncoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MessageHeaderDecoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
+import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
@@ -101,6 +103,14 @@ final class QueryHandler {
                 ? new Rejection(Reason.NOT_PERMITTED, "an operator has no requests")
                 : RequestValidator.checkRequestId("requestId", query.requestId());
         new Call(session, query, query.queryId(), new Cursor()).routeByInstrument(query.instrumentId(), rejection);
+    }
+
+    void onPendingSitesQuery(Session session, Frame frame) {
+        PendingSitesQueryDecoder query = frame.decode(new PendingSitesQueryDecoder());
+        int siteCount = context.getNode().getTopology().getSiteCount();
+        Cursor cursor = Cursor.of(origin -> origin == query.origin() ? query.position() : LogPosition.START);
+        new Call(session, query, query.queryId(), cursor)
+                .routeToShard(query.shard(), checkArgument("origin", query.origin(), 0, siteCount - 1L));
     }
 
     void onQuotaQuery(Session session, Frame frame) {

@@ -12,6 +12,7 @@ import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.NodeReadyEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.UnreachableSitesEncoder;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
@@ -79,6 +80,7 @@ final class Session {
     private ReportStream[] streams = new ReportStream[0];
     private long shardMask = -1;
     private boolean readinessSent;
+    private int sentUnreachableSiteMask = -1;
     private int reportAccountId;
     private int disconnectTimeoutMillis;
     private int pendingCommandCount;
@@ -208,6 +210,17 @@ final class Session {
             readinessSent = true;
             FrameWriter writer = getOutput();
             writer.endFrame(writer.beginFrame(new NodeReadyEncoder()));
+        }
+    }
+
+    /** Tells a subscribed dealer {@code siteMask}, unless that is what it was last told. */
+    void sendUnreachableSites(int siteMask) {
+        if (siteMask != sentUnreachableSiteMask
+                && isSubscribed()
+                && getAccount().role() == AccountRole.DEALER) {
+            sentUnreachableSiteMask = siteMask;
+            FrameWriter writer = getOutput();
+            writer.endFrame(writer.beginFrame(new UnreachableSitesEncoder()).siteMask((short) siteMask));
         }
     }
 

@@ -140,6 +140,7 @@ final class SessionRegistry {
     long sweepSessions(long nowNanos) {
         if (nowNanos >= nextSweepNanos) {
             boolean nodeReady = isNodeReady();
+            int unreachableSiteMask = findUnreachableSites();
             int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
             for (int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
                     remainingCount > 0;
@@ -153,6 +154,7 @@ final class SessionRegistry {
                     session.sendReadiness();
                 }
                 if (!session.isClosed()) {
+                    session.sendUnreachableSites(unreachableSiteMask);
                     checkSession(session, nowNanos);
                     sweepOrder.add(session);
                 }
@@ -196,6 +198,14 @@ final class SessionRegistry {
                 .shardCount((short) topology.getShardCount())
                 .requestIdSlot((short) context.getNode().assignRequestIdSlot(account.id()))
                 .otherSites(context.getNode().getOtherSiteAddresses()));
+    }
+
+    private int findUnreachableSites() {
+        int siteMask = 0;
+        for (ShardChannel channel : channels) {
+            siteMask |= channel.getProgress().getUnreachableSiteMask();
+        }
+        return siteMask;
     }
 
     private void startStreams(Session session, int accountId, SubscribeReportsDecoder request) {

@@ -209,6 +209,7 @@ final class ShardChannel {
             context.requestAllChannelPolls();
         }
         progress.getCursor().setAll(header.cursor(0), header.cursor(1), header.cursor(2));
+        progress.setUnreachableSiteMask(header.unreachableSiteMask());
         long nowNanos = context.getNowNanos();
         lastReceiveNanos = nowNanos;
         reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);

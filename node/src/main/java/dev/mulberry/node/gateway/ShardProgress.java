@@ -24,6 +24,7 @@ final class ShardProgress {
     private final Cursor cursor = new Cursor();
     private final List<ClosedLog> closedLogs = new ArrayList<>();
     private final int shardId;
+    private int unreachableSiteMask;
 
     ShardProgress(int shardId) {
         this.shardId = shardId;
@@ -32,6 +33,15 @@ final class ShardProgress {
     /** Returns the mutable cursor of the feed. */
     Cursor getCursor() {
         return cursor;
+    }
+
+    /** Returns one bit for each site that the shard's leader did not reach at its last batch. */
+    int getUnreachableSiteMask() {
+        return unreachableSiteMask;
+    }
+
+    void setUnreachableSiteMask(int siteMask) {
+        unreachableSiteMask = siteMask;
     }
 
     /** Returns whether the log was not yet known to be closed. */
