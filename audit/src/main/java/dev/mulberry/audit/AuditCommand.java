@@ -1,6 +1,5 @@
 package dev.mulberry.audit;
 
-import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Retirement;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
@@ -177,14 +176,11 @@ public final class AuditCommand implements Callable<Integer> {
                 if (schedule != null) {
                     faults.applySchedule(schedule);
                 } else if (previousRelease != null) {
-                    Incidents incidents = run.getRecorder().getIncidents();
-                    incidents
-                            .upgrades()
-                            .add(faults.restartSites(
-                                    run.getRecorder().getOperatorSession(0),
-                                    seed,
-                                    faultDuration,
-                                    incidents.siteUpgrades()));
+                    faults.restartSites(
+                            run.getRecorder().getOperatorSession(0),
+                            seed,
+                            faultDuration,
+                            run.getRecorder().getIncidents().siteUpgrades());
                 } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
                     faults.runMaintenance(maintenance, seed, faultDuration);

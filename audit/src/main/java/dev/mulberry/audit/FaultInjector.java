@@ -2,7 +2,6 @@ package dev.mulberry.audit;
 
 import dev.mulberry.audit.record.Incidents.Isolation;
 import dev.mulberry.audit.record.Incidents.SiteUpgrade;
-import dev.mulberry.audit.record.Incidents.Upgrade;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.client.Session;
 import dev.mulberry.engine.EntryWriter;
@@ -80,13 +79,12 @@ final class FaultInjector {
      * Restarts one whole site after another, as an upgrade does, with link faults before, during and after that. The upgrade ends
      * when every node reports the newest rules version. Adds each restart to {@code siteUpgrades}.
      */
-    Upgrade restartSites(Session operator, long seed, Duration duration, List<SiteUpgrade> siteUpgrades)
+    void restartSites(Session operator, long seed, Duration duration, List<SiteUpgrade> siteUpgrades)
             throws InterruptedException, ExecutionException {
         Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
         RandomGenerator random = new SplittableRandom(seed);
-        Upgrade upgrade;
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            Future<Upgrade> restarts = executor.submit(() -> {
+            Future<?> restarts = executor.submit(() -> {
                 for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
                     Thread.sleep(interval);
                     listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
@@ -94,16 +92,15 @@ final class FaultInjector {
                     startNodes(listNodes(site));
                 }
                 waitForNewestRules(operator);
-                return new Upgrade(Observation.readWallNanos());
+                return null;
             });
             executor.shutdown();
             while (!executor.awaitTermination(random.nextLong(100, 10_000), TimeUnit.MILLISECONDS)) {
                 injectLinkFault(random);
             }
-            upgrade = restarts.get();
+            restarts.get();
         }
         repeatSteps(List.of(this::injectLinkFault), seed, interval);
-        return upgrade;
     }
 
     /**

@@ -89,11 +89,7 @@ final class AnswerCheck {
         return switch (report.reason()) {
             case NONE -> executedIds.contains(targetId);
             case TARGET_CLOSED -> executedIds.contains(targetId) || rejectedIds.contains(targetId);
-            // During an upgrade, a node of release 0.4.0 gives this reason without a total, and then it proves nothing.
-            case UNKNOWN_TARGET ->
-                !executedIds.contains(targetId)
-                        || (report.filledQuantity() == Protocol.UNKNOWN_QUANTITY
-                                && shard.incidents().precedesUpgradeEnd(report.timestamp()));
+            case UNKNOWN_TARGET -> !executedIds.contains(targetId);
             case OUTCOME_UNKNOWN -> report.filledQuantity() == Protocol.UNKNOWN_QUANTITY;
             default -> false;
         };

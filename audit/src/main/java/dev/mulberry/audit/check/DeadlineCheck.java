@@ -8,17 +8,22 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the wall time of each fill with its order's quota wait and its posting's suspension timeout. */
+/** Compares the time of each fill, within the bounds of {@link EventTimes}, with its order's quota wait and its posting's suspension timeout. */
 final class DeadlineCheck {
-    /** Two events can have been stamped by different clocks. */
-    private static final long MAX_SKEW_NANOS = 2 * HistoryCheck.CLOCK_BOUND_NANOS;
+    /** The last attempt of an order may be this late. */
+    private static final long MAX_TIMER_DELAY_MILLIS = 100;
 
-    /** The last attempt may be 100 ms late, and the pacing of a long search adds up to 1 s. */
-    private static final long MAX_ORDER_DELAY_MILLIS = 1100;
+    /** The delay that the pacing of long searches can add. */
+    private static final long MAX_PACING_DELAY_MILLIS = 1000;
+
+    /** A search of at most this many postings is never paced. */
+    private static final int MAX_UNPACED_POSTING_COUNT = 32;
 
     /** The longest transit after which a heartbeat still counts from its arrival. */
     private static final long MAX_TRANSIT_MILLIS = 100;
@@ -31,8 +36,12 @@ final class DeadlineCheck {
     private final Map<LogIndex, HistoryEvent> eventsByIndex = new HashMap<>();
     private final Map<PostingId, HistoryEvent> startsByRequest = new HashMap<>();
     private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
+    private final Map<Integer, Set<PostingId>> livePostingsByInstrument = new HashMap<>();
+    private final Set<Integer> deepInstrumentIds = new HashSet<>();
+    private final EventTimes times;
 
-    DeadlineCheck(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById) {
+    DeadlineCheck(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById, EventTimes times) {
+        this.times = times;
         this.shard = shard;
         this.findings = findings;
         this.tracesById = tracesById;
@@ -47,21 +56,45 @@ final class DeadlineCheck {
                     event);
         }
         for (HistoryEvent event : shard.history()) {
+            recordBookDepth(event);
             if (event.type().equals("POSTED") || event.type().equals("ORDER_QUEUED")) {
                 startsByRequest.put(PostingId.ofRequest(event), event);
             } else if (event.type().equals("IMPORTED")) {
                 lastImportsBySite.put(event.eventId().origin(), event);
-            } else if (event.isFill() && !shard.incidents().precedesUpgradeEnd(event.wallNanos())) {
+            } else if (event.isFill()) {
                 checkQuotaWait(event);
                 checkSuspensionTimeout(event);
             }
         }
     }
 
+    private void recordBookDepth(HistoryEvent event) {
+        switch (event.type()) {
+            case "POSTED" -> {
+                getLivePostings(event).add(PostingId.ofRequest(event));
+                if (getLivePostings(event).size() > MAX_UNPACED_POSTING_COUNT) {
+                    deepInstrumentIds.add(event.book().instrumentId());
+                }
+            }
+            case "POSTING_CLOSED" -> getLivePostings(event).remove(PostingId.ofRequest(event));
+            case "CANCELLED" -> getLivePostings(event).remove(PostingId.ofTarget(event));
+            default -> {}
+        }
+    }
+
+    private Set<PostingId> getLivePostings(HistoryEvent event) {
+        return livePostingsByInstrument.computeIfAbsent(event.book().instrumentId(), _ -> new HashSet<>());
+    }
+
     private void checkQuotaWait(HistoryEvent fill) {
         HistoryEvent queued = startsByRequest.get(PostingId.ofRequest(fill));
         if (queued != null && findRequest(queued) instanceof Order order && order.timeInForce() != TimeInForce.DAY) {
-            verifyDelay(Rule.FILL_WITHIN_QUOTA_WAIT, queued, fill, order.quotaWaitMillis() + MAX_ORDER_DELAY_MILLIS);
+            long pacingMillis = deepInstrumentIds.contains(order.instrument().id()) ? MAX_PACING_DELAY_MILLIS : 0;
+            verifyDelay(
+                    Rule.FILL_WITHIN_QUOTA_WAIT,
+                    queued,
+                    fill,
+                    order.quotaWaitMillis() + MAX_TIMER_DELAY_MILLIS + pacingMillis);
         }
     }
 
@@ -76,19 +109,20 @@ final class DeadlineCheck {
         int home = posted.eventId().origin();
         HistoryEvent firstMissing =
                 eventsByIndex.get(new LogIndex(home, lastImport.book().getImportedIndex(home) + 1));
-        if (firstMissing != null && findRequest(posted) instanceof Post post && post.suspendAfterSilenceMillis() > 0) {
-            verifyDelay(
-                    Rule.FILL_WITHIN_SUSPENSION_TIMEOUT,
-                    firstMissing,
-                    fill,
-                    post.suspendAfterSilenceMillis() + MAX_TRANSIT_MILLIS);
+        // An account or a session can give a posting a timeout that its request lacks.
+        int timeoutMillis = findRequest(posted) instanceof Post post && post.suspendAfterSilenceMillis() > 0
+                ? post.suspendAfterSilenceMillis()
+                : posted.book().suspendAfterMillis();
+        if (firstMissing != null && timeoutMillis > 0) {
+            verifyDelay(Rule.FILL_WITHIN_SUSPENSION_TIMEOUT, firstMissing, fill, timeoutMillis + MAX_TRANSIT_MILLIS);
         }
     }
 
     private void verifyDelay(Rule rule, HistoryEvent start, HistoryEvent fill, long maxDelayMillis) {
         findings.verifyRule(
                 rule,
-                fill.wallNanos() - start.wallNanos() <= TimeUnit.MILLISECONDS.toNanos(maxDelayMillis) + MAX_SKEW_NANOS,
+                times.getEarliestNanos(fill) - times.getLatestNanos(start)
+                        <= TimeUnit.MILLISECONDS.toNanos(maxDelayMillis),
                 () -> fill + " is more than " + maxDelayMillis + " ms after " + start);
     }
 

@@ -45,7 +45,8 @@ public final class Findings {
         new RequestCheck(shard, this, cancelLatencies).checkRequests(tracesById.values());
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
-        new DeadlineCheck(shard, this, tracesById).checkFills();
+        EventTimes times = new EventTimes(shard.history(), tracesById.values());
+        new DeadlineCheck(shard, this, tracesById, times).checkFills();
         MassCancelCheck.checkAges(shard.history(), this, tracesById);
         MassCancelCheck.checkDeferrals(shard, this, tracesById);
         EarlyCopyCheck.checkCopies(shard, this, tracesById);
@@ -53,7 +54,9 @@ public final class Findings {
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
         new ReasonCheck(shard, haltedInstrumentIds, this).checkReasons(tracesById.values());
         Shortages shortages = new Shortages(tracesById, haltedInstrumentIds);
-        IntStream.range(0, Protocol.MAX_SITE_COUNT).parallel().forEach(site -> checkSiteEvents(site, shard, shortages));
+        IntStream.range(0, Protocol.MAX_SITE_COUNT)
+                .parallel()
+                .forEach(site -> checkSiteEvents(site, shard, shortages, times));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -127,9 +130,9 @@ public final class Findings {
         }
     }
 
-    private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages) {
+    private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages, EventTimes times) {
         List<HistoryEvent> history = shard.history();
-        CancelTimes cancelTimes = new CancelTimes(site, history, shard.incidents());
+        CancelTimes cancelTimes = new CancelTimes(site, history, times);
         SiteReplay.replayHistory(
                 history,
                 site,

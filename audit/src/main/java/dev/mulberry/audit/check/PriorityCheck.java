@@ -157,7 +157,7 @@ final class PriorityCheck implements SiteReplay.Listener {
     private Optional<Posting> findUncancelledPosting(Book book, HistoryEvent event, Predicate<Posting> isEligible) {
         NavigableSet<Posting> postings = getFillablePostings(book);
         while (!postings.isEmpty() && isEligible.test(postings.first())) {
-            if (!cancelTimes.mayBeCancelled(postings.first().id, event.timestamp())) {
+            if (!cancelTimes.mayBeCancelled(postings.first().id, event)) {
                 return Optional.of(postings.first());
             }
             postings.removeFirst().presumedCancelled = true;

@@ -2,7 +2,6 @@ package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.HistoryEvent;
-import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.client.model.Order;
@@ -47,7 +46,6 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     private final int site;
     private final Findings findings;
     private final LinkHealth linkHealth;
-    private final long upgradeEndWallNanos;
     private final Map<RequestName, Long> cancelTimestamps = new HashMap<>();
     private final Map<RequestName, Holding> holdings = new HashMap<>();
     private final Map<BookSide, NavigableSet<Holding>> books = new HashMap<>();
@@ -80,10 +78,6 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         this.site = site;
         this.findings = findings;
         linkHealth = new LinkHealth(site);
-        upgradeEndWallNanos = record.incidents().upgrades().stream()
-                .mapToLong(Incidents.Upgrade::endWallNanos)
-                .max()
-                .orElse(0);
         for (ShardRecord.SessionLog session : record.sessions()) {
             for (Observation observation : session.observations()) {
                 if (observation instanceof Observation.Sent sent
@@ -173,7 +167,6 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         Holding best = order == null ? null : findBestHolding(order, fill);
         if (order != null
                 && best != null
-                && fill.wallNanos() > upgradeEndWallNanos
                 && TimeUnit.MILLISECONDS.toNanos(order.quotaWaitMillis()) > LinkHealth.MAX_ROUND_TRIP_NANOS) {
             findings.verifyRule(
                     Rule.PRICE_IS_PROTECTED,

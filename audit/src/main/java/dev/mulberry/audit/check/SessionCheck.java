@@ -17,7 +17,6 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.ReportType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -114,21 +113,6 @@ final class SessionCheck {
         }
     }
 
-    /** For one event, a node of release 0.4.0 reports UNKNOWN_TARGET without a total, and a later one OUTCOME_UNKNOWN. */
-    private boolean isSameReport(Report first, Report second) {
-        return first.equals(second)
-                || (first.eventId().equals(second.eventId())
-                        && shard.incidents().precedesUpgradeEnd(first.timestamp())
-                        && isInconclusiveCancel(first)
-                        && isInconclusiveCancel(second));
-    }
-
-    private static boolean isInconclusiveCancel(Report report) {
-        return report.type() == ReportType.CANCELLED
-                && report.filledQuantity() == Protocol.UNKNOWN_QUANTITY
-                && (report.reason() == Reason.UNKNOWN_TARGET || report.reason() == Reason.OUTCOME_UNKNOWN);
-    }
-
     private void checkStatusRead(StatusRead read) {
         ReadFloor floor = floorsByReadId.remove(read.readId());
         if (floor == null) {
@@ -146,7 +130,7 @@ final class SessionCheck {
                     && !shard.isVoid(received.report().eventId())) {
                 findings.verifyRule(
                         Rule.READ_YOUR_WRITES,
-                        read.reports().stream().anyMatch(report -> isSameReport(report, received.report())),
+                        read.reports().contains(received.report()),
                         () -> received + " is not in " + read);
             }
         }

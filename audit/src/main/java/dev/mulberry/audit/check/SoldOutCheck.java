@@ -78,7 +78,7 @@ final class SoldOutCheck implements SiteReplay.Listener {
             NavigableSet<Posting> postings = getUnsoldPostings(
                     new Book(event.book().instrumentId(), shortage.order().side() == Side.BUY));
             while (!postings.isEmpty()
-                    && cancelTimes.mayBeCancelled(postings.first().id(), event.timestamp())) {
+                    && cancelTimes.mayBeCancelled(postings.first().id(), event)) {
                 removePosting(postings.first().id());
             }
             findings.verifyRule(

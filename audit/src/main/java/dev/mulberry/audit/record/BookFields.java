@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The further fields of a history event from which a site's book is rebuilt. A number that the event lacks is 0.
  *
  * @param site the recipient of a transfer
- * @param ageMillis how long before this copy a mass cancel was first accepted
+ * @param ageMillis how long before this copy a mass cancel of rules version 5 was first accepted
+ * @param senderId the session whose later mass cancels supersede this one
  */
 public record BookFields(
         int instrumentId,
@@ -28,6 +29,8 @@ public record BookFields(
         long timestampC,
         long ageMillis,
         long priorityTimestamp,
+        long senderId,
+        int suspendAfterMillis,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */
     public record Item(int postingAccountId, long postingRequestId, long quantity) {}

@@ -9,8 +9,7 @@ public record Incidents(
         List<Isolation> isolations,
         List<Halt> halts,
         List<Limit> limits,
-        List<SiteUpgrade> siteUpgrades,
-        List<Upgrade> upgrades) {
+        List<SiteUpgrade> siteUpgrades) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
 
@@ -26,17 +25,8 @@ public record Incidents(
     /** At {@code stopWallNanos}, the last node of the previous release stopped at {@code site}. */
     public record SiteUpgrade(int site, long stopWallNanos) {}
 
-    /** Until {@code endWallNanos}, the sites could match by the rules of the previous release. */
-    public record Upgrade(long endWallNanos) {}
-
-    /** Returns whether a node or the rules of the previous release may have been in use at {@code wallNanos}. */
-    public boolean precedesUpgradeEnd(long wallNanos) {
-        return upgrades.stream().anyMatch(upgrade -> wallNanos <= upgrade.endWallNanos());
-    }
-
     public Incidents() {
         this(
-                new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),

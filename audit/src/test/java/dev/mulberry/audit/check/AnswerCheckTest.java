@@ -2,7 +2,6 @@ package dev.mulberry.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -32,12 +31,8 @@ class AnswerCheckTest extends CheckFixture {
     }
 
     @Test
-    void acceptsUnknownTargetWithoutTotalOnlyBeforeAnUpgradeHasEnded() {
-        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
+    void detectsUnknownTargetWithoutTotalForAnOrderThatRan() {
         cancelWithReason(order, Reason.UNKNOWN_TARGET, Protocol.UNKNOWN_QUANTITY);
         assertThat(builder.findViolatedRules()).containsExactly(Rule.CANCEL_REASON_IS_TRUE);
-
-        builder.incidents.upgrades().add(new Incidents.Upgrade(builder.nowNanos));
-        assertThat(builder.findViolatedRules()).isEmpty();
     }
 }

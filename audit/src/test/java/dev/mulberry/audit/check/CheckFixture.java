@@ -129,7 +129,7 @@ abstract class CheckFixture {
         fillFromNewPosting(SITE_B, queued);
     }
 
-    final void fillWithoutLastEventOfHome(int delaySeconds) {
+    final Post addImportedPostingWithSuspensionTimeout() {
         Post post = builder.sendRequest(
                 builder.dealer,
                 SITE_A,
@@ -137,6 +137,11 @@ abstract class CheckFixture {
                         .withSuspendAfterSilence(Duration.ofSeconds(2)));
         builder.addDealerReport(SITE_A, ReportType.POSTED, post.requestId(), 0, 5, Protocol.UNKNOWN_QUANTITY);
         builder.addSiteEvent(SITE_B, "IMPORTED", List.of());
+        return post;
+    }
+
+    final void fillWithoutLastEventOfHome(int delaySeconds) {
+        Post post = addImportedPostingWithSuspensionTimeout();
         builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
         builder.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
         builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);

@@ -2,7 +2,7 @@ package dev.mulberry.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.audit.record.Incidents;
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.protocol.ReportType;
 import java.util.List;
@@ -50,26 +50,24 @@ class PriorityCheckTest extends CheckFixture {
 
     @ParameterizedTest
     @CsvSource({
-        "900, 5000, false, true",
-        "1100, 5000, false, false",
-        "0, 5000, true, false",
-        "0, , false, false",
-        "900, -5000, false, false"
+        "true, 500, 1, false, true",
+        "false, 500, 1, false, false",
+        "true, 1100, 1, false, false",
+        "true, 500, 0, false, false",
+        "true, 500, 1, true, false"
     })
-    void acceptsPassingOverPostingBeforeRemoteCancelOnlyBrieflyPermanentlyAndInAnUpgrade(
-            long delayMillis, Long upgradeEndMillis, boolean filledLater, boolean valid) {
-        if (upgradeEndMillis != null) {
-            long endNanos = builder.nowNanos + TimeUnit.MILLISECONDS.toNanos(upgradeEndMillis);
-            builder.incidents.upgrades().add(new Incidents.Upgrade(endNanos));
-        }
+    void acceptsPassingOverPostingBeforeRemoteCancelEventOnlyIfTheCancelWasSent(
+            boolean isSentFirst, long delayMillis, int cancelSite, boolean isFilledLater, boolean valid) {
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
+        Cancel earlyCancel = isSentFirst ? builder.sendCancel(cancelSite, first) : null;
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
-        if (filledLater) {
+        if (isFilledLater) {
             builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
         }
         builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
-        builder.addDealerReport(SITE_B, ReportType.CANCELLED, 0, first.requestId(), 0, filledLater ? 1 : 0);
+        Cancel cancel = earlyCancel != null ? earlyCancel : builder.sendCancel(cancelSite, first);
+        builder.answerCancel(cancelSite, cancel, ReportType.CANCELLED, isFilledLater ? 1 : 0);
 
         assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
     }
@@ -119,13 +117,13 @@ class PriorityCheckTest extends CheckFixture {
 
     @Test
     void detectsFillOfPassedOverPostingAfterRetirement() {
-        builder.incidents.upgrades().add(new Incidents.Upgrade(Long.MAX_VALUE));
         builder.shareOfSiteA = 5;
         Post first = builder.addPosting(SITE_A, 5);
+        Cancel cancel = builder.sendCancel(SITE_B, first);
         fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
         builder.addEventWithoutReport(SITE_A, "SITE_RETIRED", 0, 0, 0);
         builder.addFill(SITE_A, builder.sendOrder(SITE_A, 1), first);
-        builder.answerCancel(SITE_B, builder.sendCancel(SITE_B, first), ReportType.CANCELLED, 1);
+        builder.answerCancel(SITE_B, cancel, ReportType.CANCELLED, 1);
 
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.audit.check;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.BookFields;
 import dev.mulberry.audit.record.CommandResult;
@@ -43,6 +44,8 @@ final class RecordBuilder {
     static final long PRICE = 100;
     static final CommandResult SUCCESS = new CommandResult(List.of(), 0, "");
     static final List<EventId> OLD_EVENTS = List.of(new EventId(1, 0, 1), new EventId(1, 0, 2), new EventId(1, 0, 3));
+
+    private static final ObjectMapper JSON = new ObjectMapper();
 
     final SessionLog dealer = new SessionLog(1, true, new ArrayList<>());
     final SessionLog trader = new SessionLog(2, true, new ArrayList<>());
@@ -141,7 +144,7 @@ final class RecordBuilder {
     /** Adds a cancel-on-disconnect that covers the dealer's postings so far. */
     void addWithdrawal(int site) {
         long limit = ++nowNanos;
-        BookFields fields = new BookFields(0, null, 0, 0, 0, 0, 0, 0, 0, 0, 0, limit, limit, limit, 0, 0, null);
+        BookFields fields = createBookFields(Map.of("timestampA", limit, "timestampB", limit, "timestampC", limit));
         history.add(new HistoryEvent(
                 allocateEventId(site),
                 limit,
@@ -163,13 +166,12 @@ final class RecordBuilder {
     }
 
     void addRepeatedMassCancel(int site, long requestId, int ageMillis) {
-        BookFields fields = new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ageMillis, 0, null);
+        BookFields fields = createBookFields(Map.of("ageMillis", ageMillis));
         addDealerEvent(site, "MASS_CANCELLED", requestId, fields);
     }
 
     void addInheritedPriority(int site, Post post, long priorityTimestamp) {
-        BookFields fields =
-                new BookFields(BOND.id(), null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, priorityTimestamp, null);
+        BookFields fields = createBookFields(Map.of("priorityTimestamp", priorityTimestamp));
         addDealerEvent(site, "PRIORITY_INHERITED", post.requestId(), fields);
     }
 
@@ -205,24 +207,8 @@ final class RecordBuilder {
     }
 
     void addSiteEvent(int site, String type, List<BookFields.Item> items) {
-        BookFields fields = new BookFields(
-                BOND.id(),
-                null,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                lastPositions[0],
-                lastPositions[1],
-                lastPositions[2],
-                0,
-                0,
-                0,
-                0,
-                0,
-                items);
+        BookFields fields = createBookFields(Map.of(
+                "indexA", lastPositions[0], "indexB", lastPositions[1], "indexC", lastPositions[2], "items", items));
         history.add(new HistoryEvent(
                 allocateEventId(site), ++nowNanos, nowNanos, type, 0, 0, 0, 0, 0, 0, fields, history.size()));
     }
@@ -370,7 +356,11 @@ final class RecordBuilder {
     }
 
     static BookFields createBookFields(long targetRequestId, long quantityA) {
-        return new BookFields(
-                BOND.id(), Side.SELL, targetRequestId, 0, 0, quantityA, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+        return createBookFields(Map.of("side", Side.SELL, "targetRequestId", targetRequestId, "quantityA", quantityA));
+    }
+
+    /** Every other field is 0, which is also the id of {@link #BOND}. */
+    static BookFields createBookFields(Map<String, Object> valuesByName) {
+        return JSON.convertValue(valuesByName, BookFields.class);
     }
 }

@@ -3,9 +3,11 @@ package dev.mulberry.simulator.check;
 import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
@@ -109,6 +111,14 @@ public final class Checkers {
         return requestChecker;
     }
 
+    /** Returns whether {@code request} has run, and is still within the age and the count for which its shard must keep its answers. */
+    boolean isRemembered(int accountId, Request request) {
+        EngineSettings defaults = EngineSettings.createDefault(0, settings.getSiteCount());
+        int capacity = Integer.highestOneBit(settings.nodeSettings().scaleSize(defaults.maxRetainedRequests(), 128));
+        return requestChecker.hasRecentlyStarted(
+                accountId, request, scheduler.getWallNanos() - defaults.requestRetentionNanos(), capacity);
+    }
+
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
         matchingChecker.recordRequest(tracked);
@@ -191,7 +201,10 @@ public final class Checkers {
             if (shard.isLeader()) {
                 clockOffsets.sampleClocks();
                 deadlineChecker.recordWallReading(
-                        shard.getLoopContext().getTimeSource().getWallNanos(), scheduler.getWallNanos());
+                        shard.getShardId(),
+                        shard.getNodeContext().getSite(),
+                        shard.getLoopContext().getTimeSource().getWallNanos(),
+                        scheduler.getWallNanos());
             }
             return Loop.NO_DEADLINE;
         }

@@ -3,24 +3,36 @@ package dev.mulberry.simulator.check;
 import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Order;
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.runtime.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
-import org.agrona.collections.Long2LongHashMap;
 
 /** Checks, in true time, that no fill is stamped after its order's quota wait or its posting's suspension timeout. */
 final class DeadlineChecker {
-    /** The last attempt may be 100 ms late, and the pacing of a long search adds up to 1 s. */
-    private static final long MAX_ORDER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1100);
+    /** The last attempt of an order may be this late. */
+    private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The delay that the pacing of long searches can add. */
+    private static final long MAX_PACING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A search of at most this many postings is never paced. */
+    private static final int MAX_UNPACED_POSTING_COUNT = 32;
 
     /** The longest transit after which a heartbeat still counts from its arrival. */
     private static final long MAX_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** {@code physicalNanos} is rounded as in an event. */
+    private record WallReading(int shard, int site, long physicalNanos) {}
 
     private record LogIndex(int shard, int origin, int incarnation, long index) {}
 
@@ -28,7 +40,9 @@ final class DeadlineChecker {
     private final Map<RequestKey, Long> deadlineNanosByOrder = new HashMap<>();
     private final Map<RequestKey, CommittedEvent> postingsWithTimeout = new HashMap<>();
     private final Map<LogIndex, Long> commitNanosByIndex = new HashMap<>();
-    private final Long2LongHashMap trueNanosByWallReading = new Long2LongHashMap(0);
+    private final Map<WallReading, Long> trueNanosByWallReading = new HashMap<>();
+    private final Map<Integer, Set<RequestKey>> livePostingsByInstrument = new HashMap<>();
+    private final Set<Integer> deepInstrumentIds = new HashSet<>();
 
     void recordRequest(TrackedRequest<?> tracked) {
         if (tracked.getRequest() instanceof Order order && order.timeInForce() != TimeInForce.DAY) {
@@ -39,8 +53,9 @@ final class DeadlineChecker {
     }
 
     /** Records a leader's clock before it proposes. An entry can commit long after it was stamped. */
-    void recordWallReading(long wallNanos, long trueWallNanos) {
-        trueNanosByWallReading.putIfAbsent(wallNanos, trueWallNanos);
+    void recordWallReading(int shard, int site, long wallNanos, long trueWallNanos) {
+        trueNanosByWallReading.putIfAbsent(
+                new WallReading(shard, site, HybridTimestamp.getPhysicalNanos(wallNanos)), trueWallNanos);
     }
 
     /** {@code lastIndexByOrigin} gives the end of each log at the committing site. */
@@ -52,6 +67,7 @@ final class DeadlineChecker {
         if (event.getType() == EventType.POSTED && event.get(EventField.SUSPEND_AFTER_MILLIS) > 0) {
             postingsWithTimeout.put(request, committed);
         }
+        recordBookDepth(event);
         if (rulesVersion < ShardClock.DEADLINE_RULES_VERSION) {
             return;
         }
@@ -59,11 +75,40 @@ final class DeadlineChecker {
         if (event.getType() == EventType.ORDER_QUEUED && quotaWaitNanos != null) {
             deadlineNanosByOrder.put(request, trueWallNanos + quotaWaitNanos);
         } else if (event.getType() == EventType.FILL) {
-            long stampNanos = trueNanosByWallReading.getOrDefault(
-                    event.getWallNanos(), event.getWallNanos() - TimestampChecker.MAX_ERROR_NANOS);
+            long stampNanos = getTrueStampNanos(committed);
             long lateNanos = stampNanos - deadlineNanosByOrder.getOrDefault(request, stampNanos);
-            require(lateNanos <= MAX_ORDER_DELAY_NANOS, "fill is %d ns after its quota wait: %s", lateNanos, committed);
+            long pacingNanos = deepInstrumentIds.contains(event.getInstrumentId()) ? MAX_PACING_DELAY_NANOS : 0;
+            require(
+                    lateNanos <= MAX_TIMER_DELAY_NANOS + pacingNanos,
+                    "fill is %d ns after its quota wait: %s",
+                    lateNanos,
+                    committed);
             checkSuspensionTimeout(committed, lastIndexByOrigin, stampNanos);
+        }
+    }
+
+    private long getTrueStampNanos(CommittedEvent fill) {
+        Long trueNanos = trueNanosByWallReading.get(new WallReading(
+                fill.id().shard(),
+                fill.id().origin(),
+                HybridTimestamp.getPhysicalNanos(fill.event().getWallNanos())));
+        if (trueNanos == null) {
+            throw new Violation("no leader has read the wall time of " + fill);
+        }
+        return trueNanos;
+    }
+
+    private void recordBookDepth(Event event) {
+        Set<RequestKey> postings =
+                livePostingsByInstrument.computeIfAbsent(event.getInstrumentId(), _ -> new HashSet<>());
+        switch (event.getType()) {
+            case POSTED -> postings.add(new RequestKey(event.getAccountId(), event.getRequestId()));
+            case POSTING_CLOSED -> postings.remove(new RequestKey(event.getAccountId(), event.getRequestId()));
+            case CANCELLED -> postings.remove(new RequestKey(event.getAccountId(), event.getTargetRequestId()));
+            default -> {}
+        }
+        if (postings.size() > MAX_UNPACED_POSTING_COUNT) {
+            deepInstrumentIds.add(event.getInstrumentId());
         }
     }
 

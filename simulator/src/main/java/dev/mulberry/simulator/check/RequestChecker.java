@@ -23,6 +23,10 @@ final class RequestChecker {
         final TrackedRequest<?> tracked;
         final long sentWallNanos;
         final long firstIdOfSession;
+
+        /** The number of requests that all clients had sent before this one. */
+        final int sendIndex;
+
         final List<CommittedEvent> fills = new ArrayList<>();
 
         @Nullable
@@ -31,7 +35,8 @@ final class RequestChecker {
         boolean hasStarted;
         long filledQuantity;
 
-        Execution(TrackedRequest<?> tracked, long sentWallNanos, long firstIdOfSession) {
+        Execution(TrackedRequest<?> tracked, long sentWallNanos, long firstIdOfSession, int sendIndex) {
+            this.sendIndex = sendIndex;
             this.firstIdOfSession = firstIdOfSession;
             this.tracked = tracked;
             this.sentWallNanos = sentWallNanos;
@@ -48,7 +53,7 @@ final class RequestChecker {
     void recordRequest(TrackedRequest<?> tracked, long trueWallNanos, long firstIdOfSession) {
         executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
-                new Execution(tracked, trueWallNanos, firstIdOfSession));
+                new Execution(tracked, trueWallNanos, firstIdOfSession, executions.size()));
     }
 
     /** Checks a rejection that tells the client that the request changed nothing. */
@@ -72,6 +77,15 @@ final class RequestChecker {
     static boolean isStart(Event event) {
         return event.getType() == EventType.POSTED
                 || (event.hasFlag(Event.FLAG_FIRST) && event.getType() != EventType.ORDER_CANCELLED);
+    }
+
+    /** Returns whether {@code request} has started, was sent after {@code minWallNanos}, and is among the last {@code requestCount}. */
+    boolean hasRecentlyStarted(int accountId, Request request, long minWallNanos, int requestCount) {
+        Execution execution = getExecution(accountId, request.requestId());
+        return execution.hasStarted
+                && !execution.tracked.mayHaveReachedLostSite()
+                && execution.sentWallNanos > minWallNanos
+                && executions.size() - execution.sendIndex < requestCount;
     }
 
     /** Returns whether one session sent {@code request} and then {@code laterRequestId}. */

@@ -15,17 +15,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the session of a restarted application, which resends requests that ran or may have run. None is refused as having
- * changed nothing, and each gets {@code OUTCOME_UNKNOWN} or its outcome with all fills.
+ * changed nothing, and each gets its outcome with all fills. {@code OUTCOME_UNKNOWN} needs a cause: the resend was refused before it
+ * ran, or the shard may have evicted the request.
  */
 public final class ResendChecker implements SessionListener {
     private final Map<Request, List<Report>> reportsByOpenRequest = new LinkedHashMap<>();
     private final Recorder recorder;
+    private final Predicate<Request> isRemembered;
 
-    ResendChecker(Recorder recorder, List<Request> requests) {
+    ResendChecker(Recorder recorder, List<Request> requests, Predicate<Request> isRemembered) {
+        this.isRemembered = isRemembered;
         this.recorder = recorder;
         requests.forEach(request -> reportsByOpenRequest.put(request, new ArrayList<>()));
     }
@@ -63,11 +67,21 @@ public final class ResendChecker implements SessionListener {
         List<Report> reports = reportsByOpenRequest.remove(request);
         boolean isVoidOrder = reason == Reason.HISTORY_LOST && (reports == null || !reports.isEmpty());
         require(reason == Reason.OUTCOME_UNKNOWN || isVoidOrder, "resend was refused as %s: %s", reason, request);
+        require(
+                reason != Reason.OUTCOME_UNKNOWN || hasOtherCause(detail) || !isRemembered.test(request),
+                "resend of a request that the shard must remember has an unknown outcome (%s): %s",
+                detail,
+                request);
     }
 
     @Override
     public void onClosed(@Nullable MulberryException cause) {
         reportsByOpenRequest.clear();
+    }
+
+    /** Returns whether {@code detail} gives a cause that does not depend on what the shard remembers. */
+    private static boolean hasOtherCause(String detail) {
+        return detail.startsWith("the request may have been executed (") || detail.contains("the session is closed");
     }
 
     private static boolean isOutcome(Request request, List<Report> reports) {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +85,11 @@ public final class SessionChecker implements SessionListener {
         logs = checkers.getLogs();
     }
 
+    /** A repeat inherits the loss test of its first copy, whose run is void if that incarnation of the site is lost. */
     public <R extends Request> TrackedRequest<R> trackRequest(R request, int site) {
-        TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site, logs.createLossTest());
+        TrackedRequest<?> earlierCopy = requestsById.get(request.requestId());
+        IntPredicate isSiteLost = earlierCopy == null ? logs.createLossTest() : earlierCopy.getLossTest();
+        TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site, isSiteLost);
         recorder.recordOccurrence("client.requests", tracked);
         requestsById.put(request.requestId(), tracked);
         firstIdOfSession = firstIdOfSession == 0 ? request.requestId() : firstIdOfSession;
@@ -96,7 +100,7 @@ public final class SessionChecker implements SessionListener {
     /** Returns the listener for another session that resends {@code requests}. The client is then owed their outcomes too. */
     public ResendChecker trackResends(List<Request> requests) {
         requests.forEach(request -> recorder.recordOccurrence("resend.requests", accountId, request));
-        resendCheckers.add(new ResendChecker(recorder, requests));
+        resendCheckers.add(new ResendChecker(recorder, requests, request -> checkers.isRemembered(accountId, request)));
         return resendCheckers.getLast();
     }
 

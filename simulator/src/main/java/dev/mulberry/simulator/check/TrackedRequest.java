@@ -87,6 +87,10 @@ public final class TrackedRequest<R extends Request> {
                 : isSiteLost.test(site);
     }
 
+    IntPredicate getLossTest() {
+        return isSiteLost;
+    }
+
     void addReport(Report report) {
         reports.add(report);
         if (report.terminal()) {

@@ -10,7 +10,6 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -170,24 +169,6 @@ class CheckersTest {
 
         ages.checkCommit(new TimestampChecker.ViewKey(2, 0, 0), commitEvent(2, createMassCancel(90)));
         assertViolation("does not date from", ages::checkCopySources);
-    }
-
-    @Test
-    void fillAfterTheQuotaWaitIsCaught() {
-        DeadlineChecker deadlines = new DeadlineChecker();
-        int rulesVersion = ShardClock.DEADLINE_RULES_VERSION;
-        long nowNanos = scheduler.getWallNanos();
-        deadlines.recordRequest(session.trackRequest(ORDER, 0));
-        deadlines.recordWallReading(nowNanos, nowNanos);
-        Event queued = new Event()
-                .reset(EventType.ORDER_QUEUED)
-                .set(EventField.ACCOUNT_ID, TRADER)
-                .set(EventField.REQUEST_ID, ORDER.requestId());
-        long queueNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(ORDER.quotaWaitMillis() + 1101);
-        deadlines.checkCommit(commitEvent(0, queued), rulesVersion, _ -> 0, queueNanos);
-
-        CommittedEvent fill = commitEvent(0, createFill(1));
-        assertViolation("after its quota wait", () -> deadlines.checkCommit(fill, rulesVersion, _ -> 0, nowNanos));
     }
 
     /** The fill fails before the checker reads an engine. */

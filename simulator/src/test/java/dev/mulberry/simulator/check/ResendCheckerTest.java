@@ -17,6 +17,7 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
+import java.time.Duration;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -32,20 +33,37 @@ class ResendCheckerTest {
 
     @Test
     void refusedRepeatOfAnExecutedOrderIsCaught() {
-        session.trackRequest(ORDER, 0);
-        Event queued = new Event()
-                .reset(EventType.ORDER_QUEUED)
-                .set(EventField.ACCOUNT_ID, TRADER)
-                .set(EventField.REQUEST_ID, ORDER.requestId())
-                .set(EventField.FLAGS, Event.FLAG_FIRST);
-        queued.setTime(scheduler.getWallNanos(), scheduler.getWallNanos());
-        checkers.getRequestChecker().checkCommit(new CommittedEvent(new EventId(0, 0, 1), 1, queued));
+        startOrder();
         session.trackRequest(ORDER, 0);
 
         assertViolation("executed request was refused", () -> session.onRejected(ORDER, Reason.RATE_LIMIT, ""));
         assertViolation(
                 "resend was refused",
                 () -> session.trackResends(List.of(ORDER)).onRejected(ORDER, Reason.RATE_LIMIT, ""));
+    }
+
+    @Test
+    void unknownOutcomeOfARememberedOrderIsCaught() {
+        startOrder();
+        ResendChecker resends = session.trackResends(List.of(ORDER));
+        resends.onRejected(
+                ORDER, Reason.OUTCOME_UNKNOWN, "the request may have been executed (UNAVAILABLE: no leader)");
+        assertViolation("must remember", () -> resends.onRejected(ORDER, Reason.OUTCOME_UNKNOWN, "evicted"));
+
+        scheduler.runFor(Duration.ofSeconds(21));
+        resends.onRejected(ORDER, Reason.OUTCOME_UNKNOWN, "evicted");
+    }
+
+    @Test
+    void repeatAfterTheStartOfAReplacementKeepsTheLossOfItsFirstCopy() {
+        session.trackRequest(ORDER, 0);
+        checkers.getLogs().declareSiteLost(0);
+        checkers.recordSiteReplacement(0);
+
+        assertThat(session.trackRequest(ORDER, 0).mayHaveReachedLostSite()).isTrue();
+        assertThat(session.trackRequest(Order.buy(2, ORDER.instrument(), 100, 50), 0)
+                        .mayHaveReachedLostSite())
+                .isFalse();
     }
 
     @Test
@@ -62,6 +80,17 @@ class ResendCheckerTest {
     void answerThatTheLibraryWouldIgnoreIsCaught() {
         session.trackRequest(ORDER, 1);
         assertViolation("does not match", () -> session.onEncodedReport(encodeFill(50, 50)));
+    }
+
+    private void startOrder() {
+        session.trackRequest(ORDER, 0);
+        Event queued = new Event()
+                .reset(EventType.ORDER_QUEUED)
+                .set(EventField.ACCOUNT_ID, TRADER)
+                .set(EventField.REQUEST_ID, ORDER.requestId())
+                .set(EventField.FLAGS, Event.FLAG_FIRST);
+        queued.setTime(scheduler.getWallNanos(), scheduler.getWallNanos());
+        checkers.getRequestChecker().checkCommit(new CommittedEvent(new EventId(0, 0, 1), 1, queued));
     }
 
     private static ExecutionReportDecoder encodeFill(long quantity, long filledQuantity) {
