@@ -140,7 +140,7 @@ public final class Books {
         }
     }
 
-    Treaps openFormat1PostingTrees(Table postings, int firstColumn) {
+    public Treaps openFormat1PostingTrees(Table postings, int firstColumn) {
         return new Treaps(table, FORMAT_1_POSTING_ROOT, postings, firstColumn);
     }
 

@@ -215,7 +215,7 @@ public final class Escrow {
     }
 
     /** Enters a restored posting's weights in its book, without queueing any work. */
-    void restoreWeights(int posting) {
+    public void restoreWeights(int posting) {
         verifyAndWeigh(posting);
         postings.getTreeWriter().setWeights(posting, weights);
         updateThreshold(posting);

@@ -279,7 +279,7 @@ public final class Postings extends RequestRows {
         return posting;
     }
 
-    void insertIntoBook(int posting, long rank, long timestamp) {
+    public void insertIntoBook(int posting, long rank, long timestamp) {
         treeWriter.insert(getBook(posting), posting, rank, timestamp);
     }
 
@@ -305,7 +305,7 @@ public final class Postings extends RequestRows {
         books.markRematchable(getBook(posting));
     }
 
-    RecentTable getClosedTotals() {
+    public RecentTable getClosedTotals() {
         return closedTotals;
     }
 

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.legacy.Format1Postings;
 import java.io.IOException;
 import java.io.InputStream;
 

@@ -1,7 +1,7 @@
 package dev.mulberry.engine.policy;
 
 /** What is subtracted from a peer's holding in a busy book, as likely to be sold before a request reaches that peer. */
-enum Discount {
+public enum Discount {
     NONE,
     /** What its recent orders asked for. It errs towards not queueing, because those orders may be unfillable. */
     DEMAND,

@@ -25,7 +25,7 @@ import dev.mulberry.protocol.Reason;
  */
 final class OrderExecutor {
     /** Resting orders poll on a common grid, so that they share entries. */
-    static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+    private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
 
     /** An IOC or FOK order that would be suspended for longer expires as OVERLOADED. */
     private static final long MAX_SUSPENSION_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;

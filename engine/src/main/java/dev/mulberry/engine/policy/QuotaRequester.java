@@ -22,7 +22,7 @@ import dev.mulberry.engine.state.Table;
 import java.util.Arrays;
 
 /** The requesting side of gathering: whether an order is worth waiting for, and how much to ask of each site. */
-final class QuotaRequester {
+public final class QuotaRequester {
     /** Allows for the commits and batching at both sites, and for three attempts within the default quota wait. */
     private static final long RETRY_MARGIN_NANOS = 12 * ShardClock.NANOS_PER_MILLI;
 
@@ -76,7 +76,7 @@ final class QuotaRequester {
     }
 
     /** Returns whether the order could trade if every site's quota were here. It discards the last plan. */
-    boolean isFillableVenueWide(Order order) {
+    public boolean isFillableVenueWide(Order order) {
         return isFillableFrom(order, Sites.ALL);
     }
 
@@ -96,7 +96,7 @@ final class QuotaRequester {
      * @param quantityAhead what earlier orders at this site will take first
      * @param awaitsBetterPrice whether the order passed over local quota, and so must ask for the better prices
      */
-    boolean planRequest(Order order, long quantityAhead, Discount discount, boolean awaitsBetterPrice) {
+    public boolean planRequest(Order order, long quantityAhead, Discount discount, boolean awaitsBetterPrice) {
         if (state.settings().siteCount() == 1) {
             return false;
         }
@@ -122,7 +122,7 @@ final class QuotaRequester {
     }
 
     /** Carries out the last plan for the waiting order in {@code row}, and returns the shard time at which to ask again. */
-    long sendRequest(int row, Order order) {
+    public long sendRequest(int row, Order order) {
         executePlan(order, order.getRequiredQuantity(), orders.getTimestamp(row));
         int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
         long intervalNanos = (state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS) << doublingCount;

@@ -3,7 +3,8 @@ package dev.mulberry.engine.state;
 import static dev.mulberry.engine.state.StateSnapshot.END_OF_TABLE;
 import static dev.mulberry.engine.state.StateSnapshot.FORMAT_VERSION;
 
-import dev.mulberry.engine.state.PositionalLayout.Part;
+import dev.mulberry.engine.legacy.PositionalLayout;
+import dev.mulberry.engine.legacy.PositionalLayout.Part;
 import dev.mulberry.engine.state.StateStore.ColumnRange;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -21,7 +21,7 @@ public final class Table {
 
     public static final int LONGS_PER_CACHE_LINE = BitUtil.CACHE_LINE_LENGTH / Long.BYTES;
 
-    static final int MAX_BLOCK_LONGS = 1024;
+    public static final int MAX_BLOCK_LONGS = 1024;
     static final int BLOCKS_PER_PAGE = 16;
     static final int MAX_PAGE_LONGS = MAX_BLOCK_LONGS * BLOCKS_PER_PAGE;
 
@@ -128,7 +128,7 @@ public final class Table {
         }
     }
 
-    static int computeRowsPerBlock(int width) {
+    public static int computeRowsPerBlock(int width) {
         return Integer.highestOneBit(MAX_BLOCK_LONGS / width);
     }
 

@@ -1,7 +1,8 @@
-package dev.mulberry.engine.state;
+package dev.mulberry.engine.legacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mulberry.engine.state.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -11,19 +12,19 @@ import java.util.Objects;
  * The parts of snapshot formats 1 and 2, which identify them by position. Such a snapshot starts with a layout hash and a
  * table of one column that holds the scalars and the cells of the small tables. The other tables follow.
  */
-record PositionalLayout(List<Part> parts) {
-    static final int LAST_FORMAT_VERSION = 2;
+public record PositionalLayout(List<Part> parts) {
+    public static final int LAST_FORMAT_VERSION = 2;
 
-    enum Kind {
+    public enum Kind {
         SCALAR,
         UNUSED_SCALAR,
         SMALL_TABLE,
         TABLE
     }
 
-    record Part(Kind kind, String name, int width, int rowCount) {}
+    public record Part(Kind kind, String name, int width, int rowCount) {}
 
-    static PositionalLayout load(int formatVersion) throws IOException {
+    public static PositionalLayout load(int formatVersion) throws IOException {
         try (InputStream input = PositionalLayout.class.getResourceAsStream("positional-layout.txt")) {
             return new PositionalLayout(new String(Objects.requireNonNull(input).readAllBytes(), UTF_8)
                     .lines()
@@ -36,7 +37,7 @@ record PositionalLayout(List<Part> parts) {
     }
 
     /** Scalars that follow the small tables do not count, because release 0.4.0 added them without a new format. */
-    int computeHash() {
+    public int computeHash() {
         int hash = (int) parts.stream()
                 .takeWhile(part -> part.kind() != Kind.SMALL_TABLE)
                 .count();

@@ -1,12 +1,14 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
 
 /** Converts the postings of snapshot format 1, whose rows held the nodes of one treap per book. Row numbers stay. */
-final class Format1Postings {
+public final class Format1Postings {
     private static final int WIDTH = 30;
     private static final int TREAP_COLUMNS = 3;
 
@@ -19,12 +21,12 @@ final class Format1Postings {
     private final Table rows;
 
     /** Makes the store restore the postings of a format 1 snapshot into this object. */
-    Format1Postings(ShardState state) {
+    public Format1Postings(ShardState state) {
         this.state = state;
         rows = state.store().createObsoleteTable("format1Postings", WIDTH);
     }
 
-    void convertRows() {
+    public void convertRows() {
         Postings postings = state.postings();
         for (int row = 1; row <= postings.getLastRow(); row++) {
             for (int column = 0; column < SOURCE_COLUMNS.length; column++) {

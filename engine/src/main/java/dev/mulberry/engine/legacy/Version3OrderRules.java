@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.legacy;
 
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
@@ -7,13 +7,18 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.Discount;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.policy.QuotaRequester;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Reason;
 
-/** Runs orders in entries of rules versions 1 to 3, which have no price protection and no work limit. Its events must never change. */
-final class Version3OrderRules {
+/** Runs orders in entries of rules versions 1 to 3, which have no price protection and no work limit. */
+public final class Version3OrderRules {
     /** The most waiting orders that one step fills, and the most that it passes over. */
     private static final int MAX_ORDERS_PER_STEP = 256;
 
+    private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
     private static final int FILL_LIMIT_RULES_VERSION = 3;
 
     private final ShardState state;
@@ -24,7 +29,7 @@ final class Version3OrderRules {
     private final QuotaMover mover;
     private final Order waitingOrder = new Order();
 
-    Version3OrderRules(
+    public Version3OrderRules(
             ShardState state,
             EventLog log,
             WaitingOrders orders,
@@ -39,7 +44,7 @@ final class Version3OrderRules {
         this.mover = mover;
     }
 
-    void submitOrder(Order order) {
+    public void submitOrder(Order order) {
         matchOrder(order);
         if (order.getRemaining() == 0) {
             return;
@@ -64,7 +69,7 @@ final class Version3OrderRules {
         }
     }
 
-    void reviewOrders(int book) {
+    public void reviewOrders(int book) {
         matchWaitingOrders(book);
         if (orders.hasRestingOrders(book)) {
             gatherForRestingOrders(book);
@@ -130,7 +135,7 @@ final class Version3OrderRules {
                 : unfillableQuantity;
     }
 
-    void fireTimer(int row) {
+    public void fireTimer(int row) {
         Order order = orders.loadOrder(row, waitingOrder);
         orders.setTimer(row, WaitingOrders.NEVER);
         if (order.isDay()) {
@@ -148,7 +153,7 @@ final class Version3OrderRules {
     /** Whatever keeps a resting order from quota that exists can end without any change to its book, so it polls. */
     private void gatherForRestingOrder(int row, Order order, long quantityAhead, Discount discount) {
         if (quotaRequester.isFillableVenueWide(order) && !gatherIfObtainable(row, order, quantityAhead, discount)) {
-            orders.setTimer(row, state.clock().computeNextTick(OrderExecutor.POLL_INTERVAL_NANOS));
+            orders.setTimer(row, state.clock().computeNextTick(POLL_INTERVAL_NANOS));
         }
     }
 
