@@ -1,0 +1,90 @@
+# Journal
+
+Why Mulberry is built as it is: each problem, the options that were tried, their numbers, and the wrong guesses. An entry
+describes its own time. The [manual](../README.md#documentation) describes today's product.
+
+| Directory | Holds |
+|---|---|
+| `decisions/` | One design decision per file, listed below |
+| `measurements/` | Profiles and optimizations, listed below |
+| [`verification/`](verification) | Runs of the simulator and the audit, and faults of the checkers themselves |
+| [`bugs/`](bugs/README.md) | Single bugs, by subject |
+
+## Read first
+
+| Question | Choice | Holds |
+|---|---|---|
+| [How can a site sell without asking?](decisions/escrow.md) | From its own share of each posting, moved by logged transfers | Yes |
+| [What happens to a partitioned site's quota?](decisions/reserve.md) | Idle quota is parked in a reserve that any two sites control | Yes |
+| [When does quota move?](decisions/rebalancing.md) | Shares follow a forecast of each site's demand | Yes |
+| [Which replicated log?](decisions/own-replicated-log.md) | Our own Raft, with no I/O, threads or clock | Yes |
+| [May a restarted replica vote?](decisions/restart-rule.md) | Only after it has learnt what it may have forgotten | Yes |
+| [How do events cross sites?](decisions/log-shipping.md) | The receiver asks in every heartbeat, and backlogs are paced | Yes |
+| [Who ends a lost site's requests?](decisions/site-loss.md) | Every site follows the others' waiting orders, and a successor expires them | Yes |
+| [What is a clock 500 ms off from?](decisions/reference-time.md) | NTP servers, or else the median of the sites' medians | Yes |
+| [How is the engine's state stored?](decisions/paged-state.md) | In pages that a snapshot copies on write | Its trees were [replaced](measurements/engine-speed.md) |
+| [How are faults found?](verification/simulator.md) | The production node runs in a seeded simulator | Yes |
+
+## Other decisions
+
+| Question | Choice | Holds |
+|---|---|---|
+| **Matching and cancels** | | |
+| [May an order fill at a worse local price?](decisions/price-protection.md) | Within a bound; beyond it the order queues for the better price | Yes |
+| [How is a block posting split?](decisions/block-books.md) | A shard detects that its books trade blocks | Yes |
+| [Who checks tick and lot sizes?](decisions/instrument-rules.md) | Gateways refuse, and the engine moves quota in whole lots | Yes |
+| [How long may an entry take?](decisions/work-budget.md) | A budget of rows, two search lengths and a clock per account | Yes |
+| [What bounds the engine's memory?](decisions/engine-memory.md) | Leaders limit the rows of a node and of an account | Yes |
+| [What does a cancel say of its target?](decisions/cancel-answers.md) | "Never ran" needs a logged check from all three sites | Yes |
+| [Can a posting stop without an event?](decisions/logged-cancels.md) | The receiver logs an early cancel as its own | Yes |
+| [What does a mass cancel cover?](decisions/mass-cancel.md) | What was stamped up to 1 s after it | Only before rules version 6 |
+| [How are many requests of one target kept?](decisions/pending-requests.md) | The second and later ones get keys of their own | Yes |
+| [How is an event encoded?](decisions/event-encoding.md) | A fixed header and varints, from one table | Yes |
+| **Sites and operators** | | |
+| [How does reference data spread?](decisions/control-plane.md) | As a set of changes with random ids, copied in log order | Yes |
+| [Who made a change?](decisions/change-record.md) | A trailer on each change says so | Yes |
+| [How is a replaced site told from its predecessor?](decisions/site-identity.md) | An identity on disk, checked in the handshake | Yes |
+| [How is a replaced key refused?](decisions/replaced-keys.md) | By a list of revoked keys | Yes |
+| [How is a cluster upgraded?](decisions/upgrades.md) | Site by site, with named state and negotiated rules | From the previous release only |
+| [Where do replicas and leaders go?](decisions/placement.md) | The control leader surveys, plans a few steps and stores nothing | Yes |
+| [How is a dead node noticed?](decisions/failure-detection.md) | By 85 ms of silence, or by sockets that close before a killed process has freed its memory | Yes |
+| **Storage** | | |
+| [How many write-ahead logs?](decisions/write-ahead-log.md) | One per node, in recycled files | Yes |
+| [Which thread writes the log?](decisions/log-io-uring.md) | Optionally the shard loop, through io_uring | Yes |
+| [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
+| [Who reads and writes history?](decisions/history-thread.md) | One thread per shard loop, of whose time reads get half | Yes |
+| [How does a replica catch up?](decisions/state-transfer.md) | Snapshot and history are fetched independently | Yes |
+| [When is an export complete?](decisions/export-completeness.md) | A marker event moves an idle frontier on demand | Yes |
+| [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |
+| **The order path** | | |
+| [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes |
+| [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
+| [When do followers apply?](decisions/deferred-apply.md) | In rounds | Yes |
+| [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |
+| [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
+| [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |
+| [How fast are reads?](decisions/gateway-reads.md) | Each is timed at two sizes; bulk history is the slowest | Yes |
+| [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
+| **Clients** | | |
+| [How do sessions leave a failed node?](decisions/client-failover.md) | Over standby connections | Revised by the next row and by failure detection |
+| [Can a client skip the gateway's hop?](decisions/direct-to-leader.md) | With one session per leading node | Yes |
+| [What slows a report stream?](decisions/report-flow-control.md) | A byte limit that the client moves | Yes |
+| [How does the FIX gateway survive a crash?](decisions/fix-gateway.md) | One transaction for everything, with output held until its commit | Yes |
+| [Which FIX session layer?](decisions/fix-sessions.md) | Our own, with QuickFIX/J's parser and dictionary | Yes |
+
+## Measurements
+
+- [Pacing background writes](measurements/background-write-pacing.md)
+- [The baseline](measurements/baseline.md)
+- [The time of a CI run](measurements/ci-time.md)
+- [CPU per request in the client library and the gateway](measurements/client-cpu.md)
+- [Loops spin on CPUs of their own](measurements/dedicated-cpus.md)
+- [The engine's cost per request](measurements/engine-speed.md)
+- [A second thread for a busy gateway loop](measurements/gateway-capacity.md)
+- [Gateway cost and overload](measurements/gateway-overload.md)
+- [An idle node's CPU](measurements/idle-cpu.md)
+- [Warm-up, compiler and collector options](measurements/jvm-options.md)
+- [One site at the highest rate](measurements/one-site-throughput.md)
+- [The time from a restart to readiness](measurements/restart-time.md)
+- [Scaling out on VMs](measurements/scale-out.md)
+- [What the tail at the peak is made of](measurements/tail-latency.md)
