@@ -3,6 +3,7 @@ package dev.mulberry.cli;
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.node.control.ControlLease;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,8 @@ abstract class ChangeCommand extends SessionCommand {
         }
         if (!pendingSites.isEmpty()) {
             throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
-                    + " may be trading without it. A halt or a disable can be repeated there with --site");
+                    + " may be trading without it. A halt or a disable can be repeated there with --site. A site"
+                    + " without a control leader halts itself within " + ControlLease.DURATION.toSeconds() + " s");
         }
         return ExitCode.OK;
     }

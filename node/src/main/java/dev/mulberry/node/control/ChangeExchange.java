@@ -19,6 +19,7 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,6 +117,19 @@ final class ChangeExchange {
         return state.getLog().getHead().equals(sources.get(node.getSite()).head);
     }
 
+    /** Returns when the last head of this site arrived, directly or through a relay, if the state has all its changes. */
+    OptionalLong findAppliedAnnouncementNanos() {
+        Source source = sources.get(node.getSite());
+        return isSynchronizedWithSite() && state.getLog().startsWith(source.head)
+                ? OptionalLong.of(source.headReceivedNanos)
+                : OptionalLong.empty();
+    }
+
+    /** Returns whether announcements of this site's leader arrive without a relay. */
+    boolean hearsOwnLeader(long nowNanos) {
+        return nowNanos < leaderExpiryNanos;
+    }
+
     /** Returns whether this leader has imported the whole log of a second site, if the cluster has one. */
     boolean hasCaughtUpWithAnotherSite() {
         return sources.size() == 1
@@ -178,12 +192,19 @@ final class ChangeExchange {
                 .toList();
     }
 
-    /** Forgets progress that rested on proposals, which a change of leadership may have discarded. */
-    void resetCursors() {
+    /**
+     * Forgets progress that rested on proposals, which a change of leadership may have discarded. A new leader's first
+     * announcement renews the {@link ControlLease}s, so it awaits the changes that other sites have made meanwhile.
+     */
+    void resetCursors(long nowNanos) {
         for (Source source : sources) {
             source.cursor = Prefix.EMPTY;
             source.reachedSiteTransitionCount = source.appliedSiteTransitionCount;
         }
+        streamOtherActiveSites()
+                .filter(source -> nowNanos - source.headReceivedNanos < 2 * LEADER_TIMEOUT_NANOS
+                        && !state.getLog().startsWith(source.head))
+                .forEach(source -> source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS);
     }
 
     void onHead(int senderId, ChangeLogHeadDecoder head, long nowNanos) {
@@ -212,7 +233,7 @@ final class ChangeExchange {
 
     void onFetchHead(int senderId, long nowNanos) {
         Prefix head = sources.get(node.getSite()).head;
-        if (nowNanos < leaderExpiryNanos && state.getLog().startsWith(head)) {
+        if (hearsOwnLeader(nowNanos) && state.getLog().startsWith(head)) {
             sender.sendMessage(
                     Address.ofControl(senderId),
                     sender.beginMessage(new RelayedHeadEncoder())
@@ -222,10 +243,11 @@ final class ChangeExchange {
     }
 
     void onRelayedHead(int senderId, RelayedHeadDecoder head, long nowNanos) {
-        if (NodeId.getSite(senderId) == node.getSite() && nowNanos >= leaderExpiryNanos) {
+        if (NodeId.getSite(senderId) == node.getSite() && !hearsOwnLeader(nowNanos)) {
             Source source = sources.get(node.getSite());
             source.supplierId = senderId;
             source.head = new Prefix(head.count(), head.digest());
+            source.headReceivedNanos = nowNanos;
             fetchIfBehind(node.getSite(), nowNanos);
         }
     }

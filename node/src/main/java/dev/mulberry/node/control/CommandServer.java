@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.codec.CommandCallDecoder;
 import dev.mulberry.node.runtime.Address;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +54,21 @@ final class CommandServer {
     private final OperatorRelay relay;
     private final ToIntFunction<Scope> leaderFinder;
 
-    CommandServer(LoopContext loop, OperatorRelay relay, ToIntFunction<Scope> leaderFinder) {
+    /** Tests whether this node hears its site's control leader at a monotonic time. */
+    private final LongPredicate leaderContact;
+
+    private final ControlLease lease;
+    private final TimeSource timeSource;
+
+    CommandServer(
+            LoopContext loop,
+            OperatorRelay relay,
+            ToIntFunction<Scope> leaderFinder,
+            LongPredicate leaderContact,
+            ControlLease lease) {
+        this.leaderContact = leaderContact;
+        this.lease = lease;
+        this.timeSource = loop.getTimeSource();
         this.nodeId = Address.getNodeId(loop.getAddress());
         this.relay = relay;
         this.leaderFinder = leaderFinder;
@@ -84,7 +100,7 @@ final class CommandServer {
                     new CommandException(
                             Reason.UNKNOWN_COMMAND, "'" + name + "' is not one of " + registrationsByName.keySet()));
         } else if (isProxyRequest(source, registration.scope())) {
-            relay.forwardCall(callId, source, leaderFinder.applyAsInt(Scope.WRITER), invocation);
+            relay.forwardCall(callId, source, leaderFinder.applyAsInt(registration.scope()), invocation);
         } else if (runningCallsById.size() >= MAX_RUNNING_COUNT) {
             sendFailure(
                     source,
@@ -113,16 +129,22 @@ final class CommandServer {
         }
     }
 
-    /** Returns whether a control loop of this site calls the writer of reference data at another site. */
+    /**
+     * Returns whether a control loop of this site calls a leader that is another node. A leader of this site must be a
+     * current one: nodes that remember different former leaders would forward the call in a cycle.
+     */
     private boolean isProxyRequest(int source, Scope scope) {
         int localSite = NodeId.getSite(nodeId);
-        if (scope != Scope.WRITER
+        if (scope == Scope.NODE
                 || Address.getRole(source) != LoopRole.CONTROL
                 || Address.getSite(source) != localSite) {
             return false;
         }
         int leaderId = leaderFinder.applyAsInt(scope);
-        return leaderId != NodeId.NONE && NodeId.getSite(leaderId) != localSite;
+        return leaderId != NodeId.NONE
+                && leaderId != nodeId
+                && leaderId != Address.getNodeId(source)
+                && (NodeId.getSite(leaderId) != localSite || leaderContact.test(timeSource.getMonotonicNanos()));
     }
 
     private CompletableFuture<byte[]> startCall(int source, Registration registration, Invocation invocation) {
@@ -130,10 +152,11 @@ final class CommandServer {
         if (scope != Scope.NODE) {
             if (Address.getRole(source) != LoopRole.CONTROL) {
                 return relay.callCommand(
-                        () -> leaderFinder.applyAsInt(scope),
-                        invocation,
-                        FORWARD_TIMEOUT,
-                        /* mayUseProxy= */ scope == Scope.WRITER);
+                                () -> leaderFinder.applyAsInt(scope),
+                                invocation,
+                                FORWARD_TIMEOUT,
+                                /* mayUseProxy= */ true)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(addLeaseState(failure)));
             }
             if (leaderFinder.applyAsInt(scope) != nodeId) {
                 return CompletableFuture.failedFuture(new CancellationException());
@@ -152,6 +175,14 @@ final class CommandServer {
         } catch (CommandException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private Throwable addLeaseState(Throwable failure) {
+        return failure instanceof CommandException refusal && lease.isExpired(timeSource.getMonotonicNanos())
+                ? new CommandException(
+                        refusal.getReason(),
+                        refusal.getDetail() + ". " + NodeId.formatName(nodeId) + " " + ControlLease.describeExpiry())
+                : failure;
     }
 
     /** Returns false for a call that was cancelled because this node does not lead; its caller finds the leader. */

@@ -48,6 +48,7 @@ public final class ControlLoop implements Loop {
     private final LoopContext loop;
     private final ReplicaHost host;
     private final List<LoopService> services = new ArrayList<>();
+    private final ControlLease lease = new ControlLease();
     private final ControlGroup group;
     private final ReferenceState state;
     private final ChangeExchange exchange;
@@ -75,7 +76,9 @@ public final class ControlLoop implements Loop {
                 loop,
                 relay,
                 scope -> exchange.getLeaderId(
-                        scope == Scope.WRITER ? state.getData().getWriterSite() : node.getSite()));
+                        scope == Scope.WRITER ? state.getData().getWriterSite() : node.getSite()),
+                exchange::hearsOwnLeader,
+                lease);
         this.status = new StatusCommands(this, node, statuses);
         this.enforcement = new EnforcementSurvey(this, node, publisher);
         status.addProblemSource(() -> exchange.listProblems(loop.getTimeSource().getMonotonicNanos()));
@@ -106,7 +109,11 @@ public final class ControlLoop implements Loop {
 
     /** Returns the service that brings halts, disabled accounts and policy into {@code shard}. List it before the others. */
     public ShardService createShardService(Shard shard) {
-        return new ShardControlService(shard, version -> publisher.setShardVersion(shard.getShardId(), version));
+        return new ShardControlService(shard, lease, version -> publisher.setShardVersion(shard.getShardId(), version));
+    }
+
+    boolean isLeaseExpired() {
+        return lease.isExpired(loop.getTimeSource().getMonotonicNanos());
     }
 
     /** Returns this node's replica of the control group, for changes of its leader or members. */
@@ -256,6 +263,7 @@ public final class ControlLoop implements Loop {
 
     @Override
     public long poll() {
+        lease.startOnce(loop.getTimeSource().getMonotonicNanos());
         long deadlineNanos = NO_DEADLINE;
         for (LoopService service : services) {
             deadlineNanos = Math.min(deadlineNanos, service.poll());
@@ -272,6 +280,9 @@ public final class ControlLoop implements Loop {
         deadlineNanos = Math.min(
                 deadlineNanos,
                 publisher.poll(nowNanos, exchange.isSynchronizedWithSite(), exchange.isAtAnnouncedHead()));
+        if (node.getReferenceData().getVersion() == state.getData().getVersion() && !state.isBlocked()) {
+            exchange.findAppliedAnnouncementNanos().ifPresent(lease::renewFrom);
+        }
         deadlineNanos = Math.min(deadlineNanos, relay.poll());
         server.sendResults();
         // A change proposed after the host's poll is written by the next one.
@@ -302,7 +313,7 @@ public final class ControlLoop implements Loop {
     private void followControlGroup() {
         if (leadershipChangeCount != group.getLeadershipChangeCount()) {
             leadershipChangeCount = group.getLeadershipChangeCount();
-            exchange.resetCursors();
+            exchange.resetCursors(loop.getTimeSource().getMonotonicNanos());
             writer.cancelEdits();
         }
         ChangeLog committed = group.getLog();

@@ -10,6 +10,7 @@ import java.util.Map;
 /**
  * One node's state, for operators.
  *
+ * @param controlLeaseExpired whether the shards that the node leads are halted by its {@link ControlLease}
  * @param replicas the groups of which the node is a member
  * @param sections what other components report, by name
  * @param problems sentences that say what is wrong and what to do
@@ -19,6 +20,7 @@ public record NodeStatus(
         long referenceDataVersion,
         boolean draining,
         boolean diskNearlyFull,
+        boolean controlLeaseExpired,
         ClockStatus clock,
         List<ReplicaRow> replicas,
         Map<String, Object> sections,

@@ -22,7 +22,7 @@ import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 
 /**
- * Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. A call for another site
+ * Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. A call for a leader
  * can also pass through a <em>proxy</em>, another node of the caller's site. It keeps its id, so its target runs it once.
  */
 public final class OperatorRelay implements LoopService {
@@ -47,7 +47,7 @@ public final class OperatorRelay implements LoopService {
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
         long nextSendNanos;
         int attemptCount;
-        int lastProxyId = NodeId.NONE;
+        boolean hasUsedProxy;
 
         Call(IntSupplier target, Invocation invocation, long expiryNanos, boolean mayUseProxy) {
             this.mayUseProxy = mayUseProxy;
@@ -87,7 +87,7 @@ public final class OperatorRelay implements LoopService {
         return callCommand(target, invocation, timeout, /* mayUseProxy= */ false);
     }
 
-    /** With {@code mayUseProxy}, every second attempt to reach another site goes through a proxy. */
+    /** With {@code mayUseProxy}, every second attempt to reach another node goes through a proxy. */
     CompletableFuture<byte[]> callCommand(
             IntSupplier target, Invocation invocation, Duration timeout, boolean mayUseProxy) {
         if (invocation.body().length > Protocol.MAX_OPERATOR_BODY_BYTES
@@ -178,9 +178,7 @@ public final class OperatorRelay implements LoopService {
 
     private int selectNextNode(Call call) {
         int targetId = call.target.getAsInt();
-        boolean isRemote =
-                targetId == NodeId.NONE ? node.isMissingSiteLinks() : NodeId.getSite(targetId) != node.getSite();
-        if (!call.mayUseProxy || !isRemote || ++call.attemptCount % 2 == 1) {
+        if (!call.mayUseProxy || targetId == node.getNodeId() || ++call.attemptCount % 2 == 1) {
             return targetId;
         }
         List<Integer> peerIds = node.getTopology().getNodeIds(node.getSite()).stream()
@@ -189,8 +187,8 @@ public final class OperatorRelay implements LoopService {
         if (peerIds.isEmpty()) {
             return targetId;
         }
-        call.lastProxyId = peerIds.get(call.attemptCount / 2 % peerIds.size());
-        return call.lastProxyId;
+        call.hasUsedProxy = true;
+        return peerIds.get(call.attemptCount / 2 % peerIds.size());
     }
 
     private void sendCall(long callId, int nodeId, Invocation invocation) {
@@ -208,14 +206,12 @@ public final class OperatorRelay implements LoopService {
 
     private static CommandException describeTimeout(Call call) {
         int targetId = call.target.getAsInt();
-        int nodeId = targetId == NodeId.NONE ? call.lastProxyId : targetId;
-        return nodeId == NodeId.NONE
-                ? new CommandException(
-                        Reason.UNAVAILABLE,
-                        "the site that runs '" + call.invocation.command() + "' has no reachable control leader")
-                : new CommandException(
-                        Reason.OUTCOME_UNKNOWN,
-                        "node " + NodeId.formatName(nodeId) + " did not answer '" + call.invocation.command()
-                                + "'; it is safe to repeat");
+        String command = call.invocation.command();
+        String cause = targetId == NodeId.NONE
+                ? "the site that runs '" + command + "' has no reachable control leader"
+                : "node " + NodeId.formatName(targetId) + " did not answer '" + command + "'";
+        return targetId == NodeId.NONE && !call.hasUsedProxy
+                ? new CommandException(Reason.UNAVAILABLE, cause)
+                : new CommandException(Reason.OUTCOME_UNKNOWN, cause + "; it is safe to repeat");
     }
 }

@@ -20,12 +20,14 @@ import java.util.stream.IntStream;
 /**
  * On a shard's leader, proposes the difference between the node's reference data and the engine's closes, halts, disabled accounts
  * and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a newer one.
+ * The venue is also halted while the node's {@link ControlLease} is expired.
  */
 final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Shard shard;
+    private final ControlLease lease;
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
     private long proposedVersion;
@@ -33,8 +35,12 @@ final class ShardControlService implements ShardService {
     private int proposedPostingCloseCount;
     private long proposedInstrumentsVersion;
 
-    ShardControlService(Shard shard, LongConsumer appliedVersionConsumer) {
+    /** Whether the venue is halted once this leader's proposals have been applied. */
+    private boolean proposedVenueHalt;
+
+    ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
+        this.lease = lease;
         this.appliedVersionConsumer = appliedVersionConsumer;
     }
 
@@ -51,6 +57,7 @@ final class ShardControlService implements ShardService {
     /** No request may precede the changes that the node has already reported as in force. */
     @Override
     public void onLeadershipGained() {
+        proposedVenueHalt = shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS);
         poll(shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
 
@@ -68,7 +75,10 @@ final class ShardControlService implements ShardService {
         if (!shard.isLeader()) {
             return Loop.NO_DEADLINE;
         }
+        // Read before the data, which is published before the renewal.
+        boolean isLeaseExpired = lease.isExpired(nowNanos);
         ReferenceData data = shard.getNodeContext().getReferenceData();
+        boolean isVenueHalted = isLeaseExpired || data.isVenueHalted();
         long appliedVersion = shard.getEngine().getControlVersion();
         appliedVersionConsumer.accept(appliedVersion);
         // The difference is taken against applied state, so the previous one must have been applied.
@@ -78,10 +88,16 @@ final class ShardControlService implements ShardService {
             proposeInstruments(data, shard.getEngine());
             proposeDisables(data, shard.getEngine());
             proposeCutoffs(data, shard.getEngine());
+            proposeVenueHalt(data.getVersion(), isVenueHalted);
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
             proposeInstruments(data, shard.getEngine());
             proposeClose(data, shard.getEngine());
+        }
+        // A shard without a control version has accepted nothing. Data of another version cannot end a halt.
+        long shardVersion = Math.max(appliedVersion, proposedVersion);
+        if (shardVersion > 0 && (isLeaseExpired || data.getVersion() == shardVersion)) {
+            proposeVenueHalt(shardVersion, isVenueHalted);
         }
         // A common grid lets all shards of a loop share one wake-up.
         return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
@@ -151,11 +167,15 @@ final class ShardControlService implements ShardService {
         }
     }
 
+    private void proposeVenueHalt(long version, boolean halted) {
+        if (halted != proposedVenueHalt) {
+            proposedVenueHalt = halted;
+            proposeCommand(commands.writeHalt(version, Protocol.ALL_INSTRUMENTS, halted));
+        }
+    }
+
     private void proposeDifference(ReferenceData data, ShardEngine engine) {
         long version = data.getVersion();
-        if (data.isVenueHalted() != engine.isHalted(Protocol.ALL_INSTRUMENTS)) {
-            proposeCommand(commands.writeHalt(version, Protocol.ALL_INSTRUMENTS, data.isVenueHalted()));
-        }
         IntStream haltedHere = IntStream.concat(data.getHaltedInstrumentIds(), data.getDelistedInstrumentIds())
                 .filter(instrumentId -> data.getInstruments().get(instrumentId).shard() == shard.getShardId());
         findDifferences(haltedHere, engine.getHaltedInstrumentIds())

@@ -33,7 +33,7 @@ final class SiteDiagnosis {
 
     int countServingShards() {
         return (int) nodes.stream()
-                .filter(node -> node.clock().mayStamp())
+                .filter(node -> node.clock().mayStamp() && !node.controlLeaseExpired())
                 .flatMap(node -> node.replicas().stream())
                 .filter(replica -> replica.leader() && !replica.awaitingRollbackCheck() && replica.group() < shardCount)
                 .mapToInt(ReplicaRow::group)
@@ -90,6 +90,8 @@ final class SiteDiagnosis {
         }
         if (node.referenceDataVersion() == 0) {
             problems.add("it admits no trader or dealer until the site's control group has a leader.");
+        } else if (node.controlLeaseExpired()) {
+            problems.add("it " + ControlLease.describeExpiry());
         }
         Map<String, Long> groupCountsByWait = node.replicas().stream()
                 .flatMap(replica -> describeWait(node.node(), replica).stream())

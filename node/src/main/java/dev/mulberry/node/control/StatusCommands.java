@@ -75,6 +75,7 @@ final class StatusCommands {
                 node.getReferenceData().getVersion(),
                 node.isDraining(),
                 node.isDiskNearlyFull(),
+                control.isLeaseExpired(),
                 node.getClockGuard().getStatus(),
                 statuses.getStatuses().stream()
                         .filter(ReplicaStatus::member)

@@ -14,7 +14,9 @@ final class MembershipDiagnosis {
 
     static List<String> listProblems(SiteView site, Map<Integer, NodeReport> reportsByNodeId) {
         List<String> problems = new ArrayList<>();
-        long smallGroupCount = site.groups().stream().filter(site::lacksVoters).count();
+        long smallGroupCount = site.groups().stream()
+                .filter(group -> group.members().voters().size() < site.replicaCount())
+                .count();
         if (smallGroupCount > 0) {
             problems.add(smallGroupCount + " groups of its site have fewer voters than replica_count "
                     + site.replicaCount() + ". They grow once that many nodes are in service.");

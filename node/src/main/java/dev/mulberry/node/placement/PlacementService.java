@@ -9,6 +9,7 @@ import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopService;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import java.time.Duration;
@@ -59,7 +60,8 @@ public final class PlacementService implements LoopService {
         this.loop = loop;
         this.control = control;
         Replica controlReplica = control.getControlReplica();
-        controlGroupExecutor = new StepExecutor(node, controlReplica::getRaftGroup, controlReplica::requestPoll);
+        controlGroupExecutor = new StepExecutor(
+                node, Topology.CONTROL_GROUP, controlReplica::getRaftGroup, controlReplica::requestPoll);
         control.registerCommand(
                 REPORT_COMMAND,
                 Scope.NODE,
@@ -76,7 +78,7 @@ public final class PlacementService implements LoopService {
 
     /** Returns the service through which placement changes the leader and members of {@code shard}. */
     public static ShardService createShardService(Shard shard) {
-        return new StepExecutor(shard.getNodeContext(), shard::getRaftGroup, shard::requestPoll);
+        return new StepExecutor(shard.getNodeContext(), shard.getShardId(), shard::getRaftGroup, shard::requestPoll);
     }
 
     static List<Step> planSteps(SiteView site) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.placement;
 
 import dev.mulberry.node.placement.NodeView.Liveness;
+import dev.mulberry.node.runtime.Topology;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -28,14 +29,21 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                         new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1));
     }
 
-    /** Returns whether one of the group's replicas is being replaced or added. */
+    int getExpectedVoterCount(GroupView group) {
+        return Topology.computeVoterCount(
+                group.group(),
+                replicaCount,
+                nodes.stream().filter(node -> !node.needsEvacuation()).count());
+    }
+
+    /** Returns whether one of the group's replicas is being replaced, added or removed. */
     boolean isMoving(GroupView group) {
-        return group.members().getMembers().size() > replicaCount
+        return group.members().getMembers().size() > getExpectedVoterCount(group)
                 || !group.members().learners().isEmpty();
     }
 
     boolean lacksVoters(GroupView group) {
-        return group.members().voters().size() < replicaCount;
+        return group.members().voters().size() < getExpectedVoterCount(group);
     }
 
     /** Returns the site as it will be once each node that is neither down nor {@code excluded} has caught up and takes work. */

@@ -6,6 +6,7 @@ import dev.mulberry.node.placement.codec.StepDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.raft.Configuration;
 import dev.mulberry.raft.RaftGroup;
@@ -16,13 +17,14 @@ import org.agrona.DirectBuffer;
 
 /**
  * Performs the {@link Step}s that reach one replica. A step may be late, repeated or planned from an old survey, so this
- * class keeps the group at its replica count or one member above it, and Raft refuses what would risk the majority.
+ * class keeps the group between the replica count and one member above its expected size, and Raft refuses what would risk the majority.
  */
 final class StepExecutor implements ShardService {
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_RETRY_COUNT = 200;
 
     private final NodeContext node;
+    private final int groupId;
     private final Supplier<RaftGroup> raftGroup;
     private final Runnable pollRequester;
 
@@ -32,7 +34,8 @@ final class StepExecutor implements ShardService {
     private int remainingRetryCount;
     private long nextRetryNanos;
 
-    StepExecutor(NodeContext node, Supplier<RaftGroup> raftGroup, Runnable pollRequester) {
+    StepExecutor(NodeContext node, int groupId, Supplier<RaftGroup> raftGroup, Runnable pollRequester) {
+        this.groupId = groupId;
         this.node = node;
         this.raftGroup = raftGroup;
         this.pollRequester = pollRequester;
@@ -95,7 +98,8 @@ final class StepExecutor implements ShardService {
         return switch (action) {
             case TRANSFER_LEADERSHIP -> group.transferLeadership(subjectId);
             case ADD_LEARNER ->
-                members.getMembers().size() <= replicaCount
+                members.getMembers().size()
+                                <= Topology.computeVoterCount(groupId, replicaCount, node.getSiteNodeCount())
                         && node.getTopology().getNodeIds(node.getSite()).contains(subjectId)
                         && group.addLearner(subjectId);
             case PROMOTE_LEARNER -> group.promoteLearner(subjectId);

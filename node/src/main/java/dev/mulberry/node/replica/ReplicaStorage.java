@@ -82,11 +82,15 @@ public final class ReplicaStorage {
         return log;
     }
 
-    /** Returns the size of the largest group that the directory holds, or 0. Call it before the loops run. */
+    /** Returns the voter count of the largest shard that the directory holds, or 0. Call it before the loops run. */
     public int getMaxVoterCount() {
-        return replicasByGroup.values().stream()
-                .mapToInt(replica ->
-                        replica.getRaftGroup().getConfiguration().voters().size())
+        return replicasByGroup.entrySet().stream()
+                .filter(entry -> entry.getKey() != Topology.CONTROL_GROUP)
+                .mapToInt(entry -> entry.getValue()
+                        .getRaftGroup()
+                        .getConfiguration()
+                        .voters()
+                        .size())
                 .max()
                 .orElse(0);
     }

@@ -12,6 +12,8 @@ public final class Topology {
     /** The group id of a site's control group. A shard's group id is its shard id. */
     public static final int CONTROL_GROUP = MAX_SHARD_COUNT;
 
+    private static final int LARGE_SITE_CONTROL_VOTER_COUNT = 5;
+
     private final int siteCount;
     private final int shardCount;
     private final int replicaCount;
@@ -51,6 +53,16 @@ public final class Topology {
         return replicaCount;
     }
 
+    /**
+     * Returns how many voters {@code group} has in a site of {@code nodeCount} nodes. Every shard depends on the control
+     * group, so in a large site that survives two failures, like the shards that do not have both nodes.
+     */
+    public static int computeVoterCount(int group, int replicaCount, long nodeCount) {
+        return group == CONTROL_GROUP && replicaCount > 1 && nodeCount >= LARGE_SITE_CONTROL_VOTER_COUNT
+                ? LARGE_SITE_CONTROL_VOTER_COUNT
+                : replicaCount;
+    }
+
     /** Returns the ids of a site's Raft groups: the shards, and then the control group. */
     public int[] getGroups() {
         return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(CONTROL_GROUP))
@@ -80,7 +92,7 @@ public final class Topology {
                     + " nodes, fewer than the " + replicaCount + " replicas of a shard");
         }
         int firstIndex = group == CONTROL_GROUP ? 0 : group + group / (2 * siteNodeIds.size());
-        return IntStream.range(firstIndex, firstIndex + replicaCount)
+        return IntStream.range(firstIndex, firstIndex + computeVoterCount(group, replicaCount, siteNodeIds.size()))
                 .map(index -> siteNodeIds.get(index % siteNodeIds.size()))
                 .toArray();
     }
