@@ -10,11 +10,11 @@ import java.util.Map;
 
 /** Counts elections from the Raft terms that the nodes report. Each election, won or not, raises its group's term. */
 public final class ElectionCounter {
-    private static final String TRANSFER_COUNTER = "placement_steps_transfer_leadership";
-
     private record Group(int site, int group) {}
 
-    private record Sample(Map<Group, Long> terms, Map<String, Long> transferCountsByNode) {}
+    private record Replica(String node, int group) {}
+
+    private record Sample(Map<Group, Long> terms, Map<Replica, Long> plannedCounts) {}
 
     private final Operator operator;
     private final Sample initial;
@@ -30,7 +30,7 @@ public final class ElectionCounter {
         Sample latest = readSample(site);
         return new Elections(
                 sumIncreases(initial.terms(), latest.terms()),
-                sumIncreases(initial.transferCountsByNode(), latest.transferCountsByNode()));
+                sumIncreases(initial.plannedCounts(), latest.plannedCounts()));
     }
 
     private Sample readSample(int site) {
@@ -39,10 +39,10 @@ public final class ElectionCounter {
         Sample sample = new Sample(new HashMap<>(), new HashMap<>());
         for (NodeStatus node : status.nodes()) {
             int nodeSite = NodeId.getSite(NodeId.parseName(node.node()));
-            node.replicas()
-                    .forEach(replica ->
-                            sample.terms().merge(new Group(nodeSite, replica.group()), replica.term(), Math::max));
-            sample.transferCountsByNode().put(node.node(), node.counters().getOrDefault(TRANSFER_COUNTER, 0L));
+            for (NodeStatus.ReplicaRow replica : node.replicas()) {
+                sample.terms().merge(new Group(nodeSite, replica.group()), replica.term(), Math::max);
+                sample.plannedCounts().put(new Replica(node.node(), replica.group()), replica.plannedElectionCount());
+            }
         }
         return sample;
     }
