@@ -91,7 +91,8 @@
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
     <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
-    <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it. -2 if it is certainly no resend"/>
+    <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it. -2 if it is certainly no resend. Rules version 6 reads only which of these it is"/>
+    <field name="senderId" id="8" type="int64" sinceVersion="6" description="If positive, it supersedes the lower mass cancels of this sender and scope"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->
@@ -204,8 +205,9 @@
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int32"/>
-    <field name="acceptanceTimestamp" id="4" type="int64" description="For an unsolicited one, the last timestamp that it covers in this site's log"/>
-    <field name="followsTombstone" id="5" type="flag" description="If set, the known targets end and no copy is logged"/>
+    <field name="acceptanceTimestamp" id="4" type="int64" description="The minimum int64 for a MASS_CANCEL_APPLIED event. For an unsolicited one, the last timestamp that it covers in this site's log"/>
+    <field name="followsTombstone" id="5" type="flag" description="Under rules version 5, the known targets end and no copy is logged"/>
+    <field name="senderId" id="6" type="int64" sinceVersion="6"/>
   </sbe:message>
 
   <!-- Withdraws what was accepted before the operator gave a close or a disable. Needs rules version 5. -->

@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.shipping.codec" id="6"
-                   version="3" byteOrder="littleEndian" description="Replication of one shard between sites">
+                   version="4" byteOrder="littleEndian" description="Replication of one shard between sites">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -84,8 +84,9 @@
       <field name="accountId" id="3" type="int32"/>
       <field name="instrumentId" id="4" type="int32"/>
       <field name="requestId" id="5" type="int64"/>
-      <field name="acceptanceTimestamp" id="6" type="int64" description="For an unsolicited one, the last timestamp that it covers in the receiver's log"/>
-      <field name="followsTombstone" id="7" type="uint8" description="1 if the receiver may lack a tombstone of the account"/>
+      <field name="acceptanceTimestamp" id="6" type="int64" description="The minimum int64 for a MASS_CANCEL_APPLIED event. For an unsolicited one, the last timestamp that it covers in the receiver's log"/>
+      <field name="followsTombstone" id="7" type="uint8" description="1 if the receiver may lack a tombstone of the account. Only for rules version 5"/>
+      <field name="senderId" id="8" type="int64" sinceVersion="4"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
@@ -25,7 +26,6 @@ import dev.mulberry.engine.command.PostCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -177,6 +177,11 @@ public final class CommandWriter {
 
     public int writeMassCancel(
             int accountId, long requestId, int instrumentId, boolean afterReconnection, long ageMillis) {
+        return writeMassCancel(accountId, requestId, instrumentId, afterReconnection, ageMillis, /* senderId= */ 0);
+    }
+
+    public int writeMassCancel(
+            int accountId, long requestId, int instrumentId, boolean afterReconnection, long ageMillis, long senderId) {
         return massCancelEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
@@ -186,6 +191,7 @@ public final class CommandWriter {
                 .atAllSites(encodeFlag(false))
                 .afterReconnection(encodeFlag(afterReconnection))
                 .ageMillis(ageMillis)
+                .senderId(senderId)
                 .limit();
     }
 
@@ -314,6 +320,7 @@ public final class CommandWriter {
                 .instrumentId(massCancel.instrumentId())
                 .acceptanceTimestamp(massCancel.acceptanceTimestamp())
                 .followsTombstone(encodeFlag(massCancel.followsTombstone()))
+                .senderId(massCancel.senderId())
                 .limit();
     }
 

@@ -46,6 +46,7 @@ final class ControlCommands {
     private final EventLog log;
     private final RequestIntake intake;
     private final Lifecycle lifecycle;
+    private final EarlyMassCancels earlyMassCancels;
 
     ControlCommands(ShardState state, EventLog log, RequestIntake intake, Lifecycle lifecycle) {
         this.state = state;
@@ -53,21 +54,15 @@ final class ControlCommands {
         this.log = log;
         this.intake = intake;
         this.lifecycle = lifecycle;
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), lifecycle);
     }
 
     /** Applies the command whose header is at {@code offset}. These are rare, so most allocate their decoder. */
-    void apply(int templateId, DirectBuffer buffer, int offset) {
+    void apply(int templateId, DirectBuffer buffer, int offset, int bodyLength) {
         switch (templateId) {
-            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> {
-                EarlyMassCancelCommandDecoder command =
-                        new EarlyMassCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
-                lifecycle.applyEarlyMassCancel(
-                        command.accountId(),
-                        command.requestId(),
-                        command.instrumentId(),
-                        command.acceptanceTimestamp(),
-                        command.followsTombstone() != 0);
-            }
+            case EarlyMassCancelCommandDecoder.TEMPLATE_ID ->
+                applyEarlyMassCancel(
+                        new EarlyMassCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
                 earlyCancel.wrapAndApplyHeader(buffer, offset, header);
                 lifecycle.applyEarlyCancel(
@@ -112,6 +107,16 @@ final class ControlCommands {
                         .site());
             default -> throw new IllegalArgumentException("not a control command: templateId=" + templateId);
         }
+    }
+
+    private void applyEarlyMassCancel(EarlyMassCancelCommandDecoder command, int bodyLength) {
+        earlyMassCancels.applyCopy(new PendingMassCancel(
+                command.accountId(),
+                command.requestId(),
+                command.instrumentId(),
+                bodyLength >= EarlyMassCancelCommandDecoder.BLOCK_LENGTH ? Math.max(0, command.senderId()) : 0,
+                command.acceptanceTimestamp(),
+                command.followsTombstone() != 0));
     }
 
     private void applyHalt(HaltCommandDecoder command) {

@@ -230,7 +230,7 @@ final class EntryProcessor {
             listener.onRequestApplied();
             return;
         }
-        controlCommands.apply(templateId, entry, offset);
+        controlCommands.apply(templateId, entry, offset, length - HEADER_BYTES);
         runDueWork();
         listener.onControlCommandApplied();
     }
@@ -320,7 +320,7 @@ final class EntryProcessor {
             case ControlVersionCommandDecoder.TEMPLATE_ID -> ControlVersionCommandDecoder.BLOCK_LENGTH;
             case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
-            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> EarlyMassCancelCommandDecoder.BLOCK_LENGTH;
+            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> EarlyMassCancelCommandDecoder.senderIdEncodingOffset();
             case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
             case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.BLOCK_LENGTH;
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;

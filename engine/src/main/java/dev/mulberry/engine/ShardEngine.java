@@ -5,7 +5,6 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
@@ -42,6 +41,7 @@ public final class ShardEngine {
     private final EntryPrefetcher prefetcher;
     private final EntryProcessor processor;
     private final ShardQueries queries;
+    private final EarlyMassCancels earlyMassCancels;
     private final EngineMemory memory;
 
     public ShardEngine(EngineSettings settings, EngineListener listener) {
@@ -50,6 +50,7 @@ public final class ShardEngine {
         prefetcher = new EntryPrefetcher(state);
         processor = new EntryProcessor(state, orders, listener, prefetcher);
         queries = new ShardQueries(state);
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), processor.getLifecycle());
         memory = new EngineMemory(
                 state.store().getRowMeter(),
                 state.postings(),
@@ -235,9 +236,9 @@ public final class ShardEngine {
         return queries.scanPendingCancels(site, cursor, maxRowCount, cancels);
     }
 
-    /** Like {@link #scanPendingCancels}, for the recent mass cancels of each scope. */
+    /** Like {@link #scanPendingCancels}, for the mass cancels that {@code site} lacks. A row is a scope. */
     public int scanPendingMassCancels(int site, int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
-        return queries.scanPendingMassCancels(site, cursor, maxRowCount, massCancels);
+        return earlyMassCancels.scanScopes(site, cursor, maxRowCount, massCancels);
     }
 
     /** Returns whether this site knows the request as a posting that has not closed. */
@@ -245,18 +246,14 @@ public final class ShardEngine {
         return state.postings().findFirst(accountId, requestId, instrumentId) != Table.NO_ROW;
     }
 
-    /** Returns whether an early mass cancel command may have an effect. */
-    public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
-        return processor.getLifecycle().needsEarlyMassCancel(accountId, requestId, instrumentId);
+    /** Returns whether an early mass cancel command for {@code massCancel} may have an effect. */
+    public boolean needsEarlyMassCancel(PendingMassCancel massCancel) {
+        return earlyMassCancels.needsCopy(massCancel);
     }
 
-    /** Likewise for {@code massCancel}, which may be unsolicited. */
-    public boolean needsEarlyMassCancel(PendingMassCancel massCancel) {
-        return massCancel.requestId() == MassCancels.UNSOLICITED
-                ? processor
-                        .getLifecycle()
-                        .needsEarlyWithdrawal(massCancel.accountId(), massCancel.acceptanceTimestamp())
-                : needsEarlyMassCancel(massCancel.accountId(), massCancel.requestId(), massCancel.instrumentId());
+    /** Returns whether a mass cancel of rules version 5 may still hold a posting. */
+    public boolean hasHeldPostings() {
+        return processor.getLifecycle().hasHeldPostings();
     }
 
     /** Returns the reachability of the last site-contact command, initially true. */

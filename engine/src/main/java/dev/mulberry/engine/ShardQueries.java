@@ -5,13 +5,10 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
-import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.PostingState;
@@ -20,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.agrona.collections.LongLongConsumer;
 
 /** Answers reads. A read runs on one replica only, so it must not change the state, not even to apply a transition. */
 final class ShardQueries {
@@ -108,23 +104,6 @@ final class ShardQueries {
             }
         }
         return lastRow == pending.getLastRow() ? 0 : lastRow;
-    }
-
-    int scanPendingMassCancels(int site, int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
-        CancelScopes scopes = state.withdrawals().getScopes();
-        int lastRow = (int) Math.min(scopes.getLastRow(), (long) cursor + maxRowCount);
-        IntStream.rangeClosed(cursor + 1, lastRow)
-                .filter(scope -> scopes.isLive(scope) && scopes.getAccountId(scope) != Withdrawals.ALL_ACCOUNTS)
-                .forEach(scope -> {
-                    LongLongConsumer collector = (requestId, timestamp) -> massCancels.add(new PendingMassCancel(
-                            scopes.getAccountId(scope), requestId, scopes.getInstrumentId(scope), timestamp));
-                    long withdrawalCutoff = scopes.findUnacknowledgedWithdrawal(scope, site);
-                    if (withdrawalCutoff > 0) {
-                        collector.accept(MassCancels.UNSOLICITED, withdrawalCutoff - 1);
-                    }
-                    scopes.visitUnacknowledged(scope, site, collector);
-                });
-        return lastRow == scopes.getLastRow() ? 0 : lastRow;
     }
 
     private long sumAtRank(int book, int weight, long rank) {

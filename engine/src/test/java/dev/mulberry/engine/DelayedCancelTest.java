@@ -6,17 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
-import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cancels that a site logs long after it accepted them, or hears of before their targets. */
-class DelayedCancelTest extends ThreeSiteFixture {
+class DelayedCancelTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1_000_000;
 
     @ParameterizedTest
@@ -55,12 +53,6 @@ class DelayedCancelTest extends ThreeSiteFixture {
     void downtimeCountsIfTheClockWasInvalidAtTheAcceptance() {
         c.hasReferenceTime = true;
 
-        assertThat(postDuringDowntime(/* hasValidClock= */ false)).containsExactly(2L);
-    }
-
-    @Test
-    @ExpectedToFail("Nothing tells whether the downtime preceded or followed the acceptance")
-    void downtimeCountsIfTheSiteHadNoReferenceTimeAtTheAcceptance() {
         assertThat(postDuringDowntime(/* hasValidClock= */ false)).containsExactly(2L);
     }
 
@@ -126,20 +118,6 @@ class DelayedCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail("Timestamps stand still after the step, so they do not order the posting and the mass cancel")
-    void massCancelSparesALaterPostingWhileTimestampsStandStill() {
-        venue.getSites().forEach(site -> site.clockOffsetNanos = TimeUnit.MINUTES.toNanos(5));
-        offerEverywhere(a, 90);
-        venue.setIsolated(c.site, true);
-        venue.getSites().forEach(site -> site.clockOffsetNanos = 0);
-        a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
-        venue.advance(5000);
-        c.offer(2, 90);
-
-        assertThat(healAndListPostingIds()).containsExactly(2L);
-    }
-
-    @Test
     void massCancelEndsAnUnseenPostingFromBeforeClocksWereSetBack() {
         venue.setIsolated(c.site, true);
         c.clockOffsetNanos = TimeUnit.MINUTES.toNanos(5);
@@ -163,37 +141,13 @@ class DelayedCancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    void timeoutOfAStoppedPostingSparesAnotherAccountsPostingInItsRow() {
-        int otherDealer = DEALER + 100;
-        b.commit(b.commands.writeEarlyCancel(DEALER, CANCEL_ID, INSTRUMENT, 1));
-        offerEverywhere(a, 90);
-        a.cancel(DEALER, CANCEL_ID, 1);
-        venue.advance(3000);
-        assertThat(b.engine.getPostingCount()).isZero();
-
-        b.commit(b.commands.writeEarlyCancel(otherDealer, 2, INSTRUMENT, 1));
-        a.commit(a.commands.writePost(otherDealer, 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 0));
-        venue.advance(10_000);
-
-        assertThat(b.findEvents(EventType.CANCEL_PENDING))
-                .filteredOn(event -> event.getAccountId() == otherDealer)
-                .extracting(event -> event.getRequestId())
-                .containsExactly(2L);
-    }
-
-    @Test
     void newMassCancelBetweenEvictedIdsIsAccepted() {
         assertNewIdIsAcceptedAfter(/* massCancelCount= */ 300);
     }
 
-    @Test
-    @ExpectedToFail("The Bloom filter of evicted ids is saturated, so the new id may be a repeat")
-    void newMassCancelBetweenAnyNumberOfEvictedIdsIsAccepted() {
-        assertNewIdIsAcceptedAfter(/* massCancelCount= */ 50_000);
-    }
-
     private static void assertNewIdIsAcceptedAfter(int massCancelCount) {
         TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        site.rulesVersion = 5;
         for (int index = 0; index < massCancelCount; index++) {
             site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 2L * index, INSTRUMENT));
         }
@@ -202,30 +156,6 @@ class DelayedCancelTest extends ThreeSiteFixture {
         site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 1, INSTRUMENT));
 
         assertThat(site.refusals).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void earlyCancelStopsAPostingThatIsImportedLater(boolean isHomeLost) {
-        b.buy(1, TimeInForce.DAY, 5);
-        venue.advancePastTimeouts();
-        a.offer(2, 90);
-        venue.setIsolated(a.site, true);
-        b.commit(b.commands.writeEarlyCancel(DEALER, CANCEL_ID, INSTRUMENT, 2));
-        b.restartFromSnapshot();
-        b.importFrom(a);
-        a.cancel(DEALER, CANCEL_ID, 2);
-
-        if (isHomeLost) {
-            retireSite(a, b);
-        } else {
-            healSite(a);
-        }
-        venue.advance(6000);
-
-        assertThat(b.findEvents(EventType.FILL)).isEmpty();
-        assertThat(c.engine.getPostingCount()).isZero();
-        assertThat(c.findEvents(EventType.CANCELLED)).hasSize(1);
     }
 
     @Test

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site b has accepted mass cancels and then an order, when one mass cancel of site a arrives ahead of a backlog. */
-class EarlyCopyLimitTest extends ThreeSiteFixture {
+class EarlyCopyLimitTest extends Rules5Fixture {
     private static final long ORDER_ID = 10;
     private static final long CANCEL_ID = 11;
 

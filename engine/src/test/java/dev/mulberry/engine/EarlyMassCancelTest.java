@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Site b applies mass cancels ahead of the events of site a. */
-class EarlyMassCancelTest extends ThreeSiteFixture {
+class EarlyMassCancelTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1000;
     private static final long LATER_POSTING_ID = 2000;
 
@@ -112,7 +112,8 @@ class EarlyMassCancelTest extends ThreeSiteFixture {
         b.verified = false;
         sendAhead(1);
         b.restartFromSnapshot();
-        boolean needsSecondCopy = b.engine.needsEarlyMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
+        boolean needsSecondCopy =
+                b.engine.needsEarlyMassCancel(new PendingMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS, 1));
         venue.advance(2000);
 
         b.verified = true;

@@ -16,7 +16,8 @@ class EvictedMassCancelCopyTest {
     private static final long CANCEL_ID = 10;
     private static final int BURST_LENGTH = 9;
 
-    private final TestVenue venue = new TestVenue(site -> new EngineSettings(site, 3, 8, 1 << 10, 0, 1 << 12));
+    private final TestVenue venue =
+            new TestVenue(site -> new EngineSettings(site, 3, 8, 1 << 10, 0, 1 << 12)).withRulesVersion(5);
     private final TestSite a = venue.getSite(0);
     private final TestSite b = venue.getSite(1);
 

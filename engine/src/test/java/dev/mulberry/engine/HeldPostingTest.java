@@ -12,10 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site c gets a mass cancel without an age while site a, which may have accepted its first copy, is cut off. */
-class HeldPostingTest extends ThreeSiteFixture {
+class HeldPostingTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1000;
 
     @BeforeEach
@@ -129,14 +128,6 @@ class HeldPostingTest extends ThreeSiteFixture {
         assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
     }
 
-    @Test
-    @ExpectedToFail("A scope is decided only once its whole account is swept")
-    void continuousSweepOfTheSameAccountDoesNotPostponeTheDecision() {
-        holdTwoPostingsDuringASweep();
-
-        assertThat(c.findEvents(EventType.RESUMED)).hasSize(2);
-    }
-
     private void holdTwoPostingsDuringASweep() {
         int otherDealer = DEALER + 100;
         for (int index = 1; index <= 20_000; index++) {
@@ -191,18 +182,6 @@ class HeldPostingTest extends ThreeSiteFixture {
         cancelAll(c, nowMicros);
 
         assertThat(c.engine.isFillable(DEALER, nowMicros + 1, INSTRUMENT)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            "Holding postings with unrelated ids would delay the reports of every mass cancel at a cut-off site")
-    void repeatSparesALaterPostingWithALowerId() {
-        cancelAll(a, CANCEL_ID);
-        postAndCancelAll(CANCEL_ID - 1);
-
-        healAndBuyEverywhere();
-
-        assertThat(a.engine.getPostingCount()).isOne();
     }
 
     private void postAndCancelAll(long postingId) {

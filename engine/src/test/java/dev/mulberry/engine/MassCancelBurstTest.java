@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a scope, which merges all but a few mass cancels, with a list of all of them. */
-class MassCancelBurstTest extends ThreeSiteFixture {
+class MassCancelBurstTest extends Rules5Fixture {
     private static final long MAX_LEAD_NANOS = 1_000_000_000;
 
     private record Posting(long timestamp, Set<Long> appliedMassCancelIds) {}
@@ -171,6 +171,6 @@ class MassCancelBurstTest extends ThreeSiteFixture {
     }
 
     private static boolean isApplied(TestSite site, long massCancelId) {
-        return !site.engine.needsEarlyMassCancel(DEALER, massCancelId, ALL_INSTRUMENTS);
+        return !site.engine.needsEarlyMassCancel(new PendingMassCancel(DEALER, massCancelId, ALL_INSTRUMENTS, 1));
     }
 }

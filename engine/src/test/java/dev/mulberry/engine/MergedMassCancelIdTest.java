@@ -7,10 +7,9 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cut-off site b accepts two mass cancels. Site c applies only the second, and then accepts a posting that only the first covers. */
-class MergedMassCancelIdTest extends ThreeSiteFixture {
+class MergedMassCancelIdTest extends Rules5Fixture {
     private static final long COVERING_ID = 100;
     private static final long REPEATED_ID = 101;
     private static final long POSTING_ID = 102;
@@ -27,16 +26,6 @@ class MergedMassCancelIdTest extends ThreeSiteFixture {
         postAndReconnect(/* otherMassCancelCount= */ 8);
 
         assertThat(venue.getSites()).allMatch(site -> site.engine.getPostingCount() == 0);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A merged slot keeps only the id that was merged last",
-            withExceptions = AssertionError.class)
-    void cancelHasTheCoveringIdAfterBothMassCancelsAreMerged() {
-        postAndReconnect(/* otherMassCancelCount= */ 8);
-
-        assertThat(findPendingCancelIds()).containsOnly(COVERING_ID);
     }
 
     private void postAndReconnect(int otherMassCancelCount) {

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.settings.EngineSettings;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites a and b accept the same mass cancels, and b then imports a later posting of a. Each has rows for 256 merged mass cancels. */
 class MergedMassCancelLimitTest {
     private static final long POSTING_ID = 1;
 
-    private final TestVenue venue = new TestVenue(site -> new EngineSettings(site, 3, 8, 1 << 16, 0, 256));
+    private final TestVenue venue =
+            new TestVenue(site -> new EngineSettings(site, 3, 8, 1 << 16, 0, 256)).withRulesVersion(5);
     private final TestSite a = venue.getSite(0);
     private final TestSite b = venue.getSite(1);
 
@@ -26,14 +26,6 @@ class MergedMassCancelLimitTest {
     @Test
     void postingStaysLiveWithinTheLimit() {
         assertThat(isPostingFillableAfter(/* massCancelCount= */ 256)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Without a row, site b cannot record that a has applied the mass cancel",
-            withExceptions = AssertionError.class)
-    void postingStaysLiveBeyondTheLimit() {
-        assertThat(isPostingFillableAfter(/* massCancelCount= */ 300)).isTrue();
     }
 
     private boolean isPostingFillableAfter(int massCancelCount) {

@@ -3,12 +3,12 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
@@ -42,6 +42,7 @@ final class RandomVenueRun {
             EventType.CANCELLED,
             EventType.MASS_CANCEL_ACCEPTED,
             EventType.MASS_CANCELLED,
+            EventType.MASS_CANCEL_APPLIED,
             EventType.REDUCTION_REJECTED,
             EventType.REPRICED,
             EventType.AMENDED);

@@ -37,18 +37,19 @@ class RandomVenueTest {
         }
         if (SEED_COUNT >= 200) {
             // A proxy vote takes the loss of two sites, which the simulator covers. Only older rules log
-            // MASS_CANCEL_ACCEPTED.
+            // MASS_CANCEL_ACCEPTED and MASS_CANCELLED.
             assertThat(reachedTypes)
                     .isEqualTo(EnumSet.complementOf(EnumSet.of(
                             EventType.PROXY_JOIN_VOTE,
                             EventType.MASS_CANCEL_ACCEPTED,
+                            EventType.MASS_CANCELLED,
                             EventType.FRONTIER_MARKER,
                             EventType.CUTOFFS_APPLIED)));
         }
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {3, 4, 5})
     void conservesQuotaAndConvergesWhileSitesChangeTheirRulesVersion(int initialRulesVersion) {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 4); seed++) {
             assertThatCode(new RandomVenueRun(seed).withUpgrade(initialRulesVersion)::run)

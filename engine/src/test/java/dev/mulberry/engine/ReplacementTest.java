@@ -2,9 +2,9 @@ package dev.mulberry.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;

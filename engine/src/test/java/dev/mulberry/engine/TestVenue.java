@@ -35,7 +35,13 @@ final class TestVenue {
 
     /** Creates a venue with equal splits, gathering and no parking, so that a test knows where all quota is. */
     TestVenue() {
+        this(EntryWriter.MAX_RULES_VERSION);
+    }
+
+    /** Likewise, with all sites under {@code rulesVersion}. */
+    TestVenue(int rulesVersion) {
         this(site -> EngineSettings.createDefault(site, MAX_SITE_COUNT));
+        withRulesVersion(rulesVersion);
         getSites().forEach(site -> site.setPolicy(PolicyKind.NAIVE, 0, 1));
     }
 
@@ -44,6 +50,11 @@ final class TestVenue {
         for (Link[] outgoing : links) {
             Arrays.setAll(outgoing, _ -> new Link());
         }
+    }
+
+    TestVenue withRulesVersion(int rulesVersion) {
+        getSites().forEach(site -> site.rulesVersion = rulesVersion);
+        return this;
     }
 
     TestSite getSite(int site) {

@@ -10,10 +10,21 @@ abstract class ThreeSiteFixture {
     static final long PRICE = TestSite.PRICE;
     static final long UNCHANGED = Protocol.UNCHANGED;
 
-    final TestVenue venue = new TestVenue();
-    final TestSite a = venue.getSite(0);
-    final TestSite b = venue.getSite(1);
-    final TestSite c = venue.getSite(2);
+    final TestVenue venue;
+    final TestSite a;
+    final TestSite b;
+    final TestSite c;
+
+    ThreeSiteFixture() {
+        this(new TestVenue());
+    }
+
+    ThreeSiteFixture(TestVenue venue) {
+        this.venue = venue;
+        a = venue.getSite(0);
+        b = venue.getSite(1);
+        c = venue.getSite(2);
+    }
 
     /** Posts an offer with request id 1, split equally, and waits until every site has it. */
     final void offerEverywhere(TestSite home, long quantity) {

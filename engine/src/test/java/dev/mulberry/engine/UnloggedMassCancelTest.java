@@ -7,18 +7,15 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site b has applied a mass cancel of site a without logging a copy. */
-class UnloggedMassCancelTest extends ThreeSiteFixture {
+class UnloggedMassCancelTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1000;
     private static final long REQUEST_ID = 2000;
 
@@ -189,17 +186,6 @@ class UnloggedMassCancelTest extends ThreeSiteFixture {
                 TRADER, CANCEL_ID, ALL_INSTRUMENTS, c.engine.getLastTimestamp(c.site), followsTombstone)));
 
         assertThat(b.engine.getWaitingOrderCount()).isOne();
-    }
-
-    @Test
-    @ExpectedToFail("Only logged copies are sent ahead")
-    void massCancelIsSentAheadToTheThirdSite() {
-        sendMassCancelAhead(TRADER, CANCEL_ID, ALL_INSTRUMENTS);
-        List<PendingMassCancel> massCancels = new ArrayList<>();
-
-        b.engine.scanPendingMassCancels(c.site, 0, 100, massCancels);
-
-        assertThat(massCancels).map(PendingMassCancel::requestId).containsExactly(CANCEL_ID);
     }
 
     private void sendMassCancelAhead(int accountId, long requestId, int instrumentId) {

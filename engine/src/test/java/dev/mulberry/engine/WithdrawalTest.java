@@ -3,9 +3,9 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.request.MassCancels;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Reason;
@@ -76,7 +76,8 @@ class WithdrawalTest extends ThreeSiteFixture {
     }
 
     @Test
-    void healSparesWhatWasPostedLongAfterTheMassCancel() {
+    void healSparesWhatWasPostedLongAfterAMassCancelOfRules5() {
+        venue.withRulesVersion(5);
         venue.setIsolated(a.site, true);
         b.offer(1, 90);
         sendMassCancel(a);
@@ -131,9 +132,11 @@ class WithdrawalTest extends ThreeSiteFixture {
 
     /** The other account's mass cancels evict the scope, and in the second case the id too. */
     @ParameterizedTest
-    @CsvSource({"200, 0", "1000, 1"})
-    void repeatAfterAnEvictionSparesLaterPostings(int otherMassCancelCount, int expectedRefusalCount) {
+    @CsvSource({"5, 0, 200, 0", "5, 0, 1000, 1", "6, 0, 200, 0", "6, 1, 1000, 0"})
+    void repeatAfterAnEvictionSparesLaterPostings(
+            int rulesVersion, long ageMillis, int otherMassCancelCount, int expectedRefusalCount) {
         TestSite site = new TestSite(new EngineSettings(0, 1, 8, 128, 0, 256));
+        site.rulesVersion = rulesVersion;
         site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, INSTRUMENT));
         for (int index = 1; index <= otherMassCancelCount; index++) {
             site.commit(site.commands.writeMassCancel(OTHER_DEALER, index, index));
@@ -141,7 +144,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         site.offer(MASS_CANCEL_ID + 1, 90);
         site.restartFromSnapshot();
 
-        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, INSTRUMENT));
+        site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID, INSTRUMENT, false, ageMillis));
         assertThat(site.buyLocally(HUGE_ID, 1)).isOne();
 
         site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + 2, INSTRUMENT));
@@ -151,7 +154,8 @@ class WithdrawalTest extends ThreeSiteFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void repeatAtACutOffSiteCoversOnlyWhatTheFirstCopyDid(boolean deferred) {
+    void repeatUnderRules5CoversOnlyWhatTheFirstCopyDid(boolean deferred) {
+        venue.withRulesVersion(5);
         venue.setIsolated(c.site, true);
         c.offer(1, 90);
         sendMassCancel(a);
@@ -317,7 +321,8 @@ class WithdrawalTest extends ThreeSiteFixture {
         }
         site.commit(site.commands.writeMassCancel(OTHER_DEALER, HUGE_ID + 1, ALL_INSTRUMENTS));
 
-        assertThat(site.findAnswerTypes(HUGE_ID + 1)).containsExactly(EventType.MASS_CANCELLED, EventType.CANCELLED);
+        assertThat(site.findAnswerTypes(HUGE_ID + 1))
+                .containsExactly(EventType.MASS_CANCEL_APPLIED, EventType.CANCELLED);
     }
 
     @Test
@@ -333,7 +338,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         site.importFrom(cutOffSite);
 
         assertThat(site.findAnswerTypes(MASS_CANCEL_ID + INSTRUMENT))
-                .containsExactly(EventType.MASS_CANCELLED, EventType.CANCEL_PENDING);
+                .containsExactly(EventType.MASS_CANCEL_APPLIED, EventType.CANCEL_PENDING);
     }
 
     @Test

@@ -47,7 +47,9 @@ public enum EventField {
     TIMESTAMP_B,
     TIMESTAMP_C,
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
-    AGE_MILLIS;
+    AGE_MILLIS,
+    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. */
+    SENDER_ID;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};
     private static final EventField[] SITE_INDEXES = {INDEX_A, INDEX_B, INDEX_C};

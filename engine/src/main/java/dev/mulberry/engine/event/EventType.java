@@ -24,6 +24,7 @@ import static dev.mulberry.engine.event.EventField.QUANTITY_C;
 import static dev.mulberry.engine.event.EventField.REASON;
 import static dev.mulberry.engine.event.EventField.REMAINING_QUANTITY;
 import static dev.mulberry.engine.event.EventField.REQUEST_ID;
+import static dev.mulberry.engine.event.EventField.SENDER_ID;
 import static dev.mulberry.engine.event.EventField.SIDE;
 import static dev.mulberry.engine.event.EventField.SITE;
 import static dev.mulberry.engine.event.EventField.SUSPEND_AFTER_MILLIS;
@@ -109,8 +110,13 @@ public enum EventType {
     TARGET_CHECKED(40, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
     /** A mass cancel of rules versions 1 to 3, which covers the ids below its own. */
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
-    /** Each site stops filling the targets when it applies this. Each then gets its own cancel events, with this request id. */
+    /** A mass cancel of rules versions 4 and 5, which spares what is stamped over 1 s after it. */
     MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, AGE_MILLIS),
+    /**
+     * A mass cancel has arrived at the origin. It ends what each site accepted before that site logged or imported a copy.
+     * Each target gets its own cancel events, with this request id. A close or disable has a negative one, and those have 0.
+     */
+    MASS_CANCEL_APPLIED(65, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SENDER_ID),
     /** A mass cancel after a disconnection or a disable. It covers what the origin knew, and its cancel events have request id 0. */
     ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
     /** The origin's waiting orders expire. EPOCH counts the closes. */

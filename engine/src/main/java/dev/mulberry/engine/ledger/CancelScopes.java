@@ -4,562 +4,118 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
-import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.legacy.Rules5CancelScopes;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
-import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
-import dev.mulberry.protocol.Protocol;
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongLongConsumer;
 
 /**
- * What the mass cancels of each scope, which is an account and one or all instruments, have covered.
+ * What the mass cancels of each scope, which is an account and one or all instruments, have withdrawn.
  *
- * <p>A mass cancel covers what a site accepted before it learnt of that mass cancel, which is a prefix of that site's log. So any
- * number of them come down to one cut-off timestamp per site. A cut-off never passes the end of a log, and is raised again
- * when a covered posting is imported.
- *
- * <p>The latest mass cancel of a scope may repeat one that this site has yet to import. What that copy would not cover is behind a
- * <em>provisional</em> cut-off.
+ * <p>A mass cancel ends what a site accepted before it had that mass cancel, which is a prefix of that site's log. So any
+ * number of them come down to one cancel watermark per site: the timestamp below which its postings and orders are
+ * withdrawn. The timestamp serves only as a log position. A watermark never passes the end of a log, and is raised
+ * again when a withdrawn posting is imported.
  */
 public final class CancelScopes extends RequestRows {
-
-    /** Two clocks that may stamp differ by no more, so an event that is stamped later than this was accepted later. */
-    public static final long MAX_CLOCK_DIFFERENCE_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
-
-    /** The first slots hold the latest mass cancels. Only the one in slot 0 can be provisional. */
-    private static final int RECENT_SLOT_COUNT = 8;
-
-    /** Each further slot merges the older mass cancels that one set of sites has logged. One that all have logged needs none. */
-    private static final int SLOT_COUNT = RECENT_SLOT_COUNT + (1 << MAX_SITE_COUNT) - 2;
-
-    private static final int NOT_RECENT = -1;
-
     private static final RowLayout LAYOUT = createLayout();
+    private static final int RULES_5_ID_COLUMNS = LAYOUT.addLongs(Rules5CancelScopes.ID_COLUMN_COUNT);
 
-    private static final int SLOT_IDS = LAYOUT.addLongs(SLOT_COUNT);
+    /** By the site of a target: the watermark, and the request id for the cancel events of what it withdraws. */
+    private static final int WATERMARKS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** By the site of a target: the exclusive cut-off, and the id of the mass cancel that set it. */
-    private static final int CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    private static final int CANCEL_IDS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    private static final int CUTOFF_IDS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    /** Like {@link #WATERMARKS}, counting only the mass cancels that this site has logged. */
+    private static final int LOCAL_WATERMARKS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** Likewise, counting only the mass cancels that this site accepted. */
-    private static final int LOCAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
-
-    /** By slot: the highest timestamp that it covers. */
-    private static final int SLOT_LIMITS = LAYOUT.addLongs(SLOT_COUNT);
-
-    /** By site, then by slot: the index of the site's copy, or 0. A client that moves leaves several copies. */
-    private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * SLOT_COUNT);
-
-    /** Above this timestamp, the latest mass cancel covers only provisionally. 0 if all its cut-offs are final. */
-    private static final int FINAL_LIMIT = LAYOUT.addLong();
-
-    /** The lowest limit among the copies of the latest mass cancel. */
-    private static final int EARLIEST_LIMIT = LAYOUT.addLong();
-
-    private static final int PROVISIONAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
-
-    /** 1 or {@link #POSTPONED} while {@link HeldPostings} refers to the scope. */
-    private static final int QUEUED = LAYOUT.addLong();
-
-    /** Since the scope was queued it has had another mass cancel, whose decision comes later. */
-    private static final int POSTPONED = 2;
-
-    /** The latest mass cancel that this site logged for another site, and not for a client. */
-    private static final int EARLY_COPY_ID = LAYOUT.addLong();
-
-    private static final int MERGED_COLUMNS = LAYOUT.addLongs(MergedMassCancels.SCOPE_COLUMN_COUNT);
-    private static final int UNLOGGED_COLUMNS = LAYOUT.addLongs(UnloggedMassCancels.SCOPE_COLUMN_COUNT);
+    private static final int RULES_5_COLUMNS = LAYOUT.addLongs(Rules5CancelScopes.COLUMN_COUNT);
     private static final LoggedWithdrawals LOGGED_WITHDRAWALS = new LoggedWithdrawals(LAYOUT);
 
     private final OriginLogs logs;
-    private final Membership membership;
     private final int localSite;
-    private final MergedMassCancels merged;
-    private final UnloggedMassCancels unlogged;
-
-    /** The highest of all {@link #SLOT_LIMITS}. */
-    private final Scalar highestLimit;
+    private final Rules5CancelScopes rules5Scopes;
 
     CancelScopes(StateStore store, OriginLogs logs, Membership membership, EngineSettings settings) {
         super(store, "cancelScopes", LAYOUT);
         this.logs = logs;
-        this.membership = membership;
         localSite = settings.site();
-        merged = new MergedMassCancels(store, this, MERGED_COLUMNS, logs, membership, settings.maxLiveRows());
-        unlogged = new UnloggedMassCancels(table, UNLOGGED_COLUMNS, membership);
-        highestLimit = store.createScalar("cancelScopes.highestLimit");
+        rules5Scopes =
+                new Rules5CancelScopes(store, this, RULES_5_ID_COLUMNS, RULES_5_COLUMNS, logs, membership, settings);
+    }
+
+    public Rules5CancelScopes getRules5Scopes() {
+        return rules5Scopes;
     }
 
     public int findScope(int accountId, int instrumentId) {
         return findFirst(accountId, 0, instrumentId);
     }
 
-    public boolean hasRecentId(int scope, long requestId) {
-        return findRecent(scope, requestId) != NOT_RECENT;
-    }
-
-    /** Returns whether {@code requestId} is a merged mass cancel of which another site's copy may still be imported. */
-    public boolean hasMergedId(int scope, long requestId) {
-        return scope != NO_ROW && merged.containsId(scope, requestId);
-    }
-
-    /** Returns whether only other sites have accepted the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
-    public boolean isRemoteAndAcceptedAfter(int scope, long requestId, long timestamp) {
-        int slot = findRecent(scope, requestId);
-        return slot != NOT_RECENT
-                && (table.get(scope, getCopyColumns(localSite) + slot) == 0
-                        || table.get(scope, EARLY_COPY_ID) == requestId)
-                && table.get(scope, SLOT_LIMITS + slot) > timestamp + MAX_CLOCK_DIFFERENCE_NANOS;
-    }
-
-    /** Counts the recent mass cancels that only this site has logged, and that were accepted within 1 s of {@code timestamp}. */
-    public int countLocalCopiesNear(int scope, long timestamp) {
-        int copyCount = 0;
-        for (int slot = 0; scope != NO_ROW && slot < RECENT_SLOT_COUNT; slot++) {
-            long acceptanceTimestamp = table.get(scope, SLOT_LIMITS + slot) - MAX_CLOCK_DIFFERENCE_NANOS;
-            if (getOrigins(scope, slot) == Sites.toSet(localSite)
-                    && Math.abs(acceptanceTimestamp - timestamp) <= MAX_CLOCK_DIFFERENCE_NANOS) {
-                copyCount++;
-            }
-        }
-        return copyCount;
-    }
-
-    /** Returns whether the latest early copy is recent, and was accepted at most 1 s before {@code timestamp}. */
-    public boolean hasEarlyCopyNearOrAfter(int scope, long timestamp) {
-        int slot = findRecent(scope, table.get(scope, EARLY_COPY_ID));
-        return slot != NOT_RECENT && table.get(scope, SLOT_LIMITS + slot) >= timestamp;
-    }
-
-    /**
-     * Covers each log, as far as it is imported, for a mass cancel that this site has neither logged nor imported.
-     *
-     * @param localLimit replaces {@code limit} in this site's log
-     * @param minTimestamp the earliest timestamp of another copy that this site may lack
-     */
-    public void coverBeforeImport(int scope, long requestId, long limit, long localLimit, long minTimestamp) {
-        long finalLimit = Long.MAX_VALUE;
-        boolean isRepeat = requestId == unlogged.getRequestId(scope);
-        if (isRepeat || limit > unlogged.getLimit(scope)) {
-            if (!isRepeat) {
-                finalizeUnloggedCutoffs(scope);
-                postponeDecision(scope);
-            }
-            unlogged.setMassCancel(scope, requestId, limit);
-            finalLimit = minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS;
-        }
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long timestamp = Math.min(site == localSite ? localLimit : limit, logs.getLastTimestamp(site));
-            if (timestamp > finalLimit) {
-                unlogged.raiseCutoff(scope, site, timestamp);
-            }
-            // Only whether the origin is local matters.
-            raiseCutoff(scope, site, Math.min(timestamp, finalLimit), Sites.getFirstPeer(localSite), requestId);
-        }
-    }
-
-    private void finalizeUnloggedCutoffs(int scope) {
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            raiseCutoff(
-                    scope,
-                    site,
-                    unlogged.getCutoff(scope, site) - 1,
-                    Sites.getFirstPeer(localSite),
-                    unlogged.getRequestId(scope));
-        }
-    }
-
-    public void markEarlyCopy(int scope, long requestId) {
-        table.set(scope, EARLY_COPY_ID, requestId);
-    }
-
-    /** Passes to {@code consumer} the id and acceptance timestamp of each recent mass cancel that {@code site} has not acknowledged. */
-    public void visitUnacknowledged(int scope, int site, LongLongConsumer consumer) {
-        for (int slot = RECENT_SLOT_COUNT - 1; slot >= 0; slot--) {
-            if (table.get(scope, SLOT_IDS + slot) != 0 && !hasImportedCopy(scope, site, slot)) {
-                consumer.accept(
-                        table.get(scope, SLOT_IDS + slot),
-                        table.get(scope, SLOT_LIMITS + slot) - MAX_CLOCK_DIFFERENCE_NANOS);
-            }
-        }
-    }
-
-    /** Applies the mass cancel that is the last event of {@code origin}. */
-    public void addMassCancel(int scope, int origin, long requestId, long ageMillis) {
-        insertMassCancel(scope, origin, requestId, computeLimit(origin, ageMillis), 0, RECENT_SLOT_COUNT - 1);
-        coverKnownEvents(scope, origin, 0);
-    }
-
-    private void insertMassCancel(int scope, int origin, long requestId, long limit, int slot, int evictedSlot) {
-        mergeRecent(scope, evictedSlot);
-        insertCell(scope, SLOT_IDS + slot, evictedSlot - slot, requestId);
-        insertCell(scope, SLOT_LIMITS + slot, evictedSlot - slot, limit);
-        highestLimit.set(Math.max(highestLimit.get(), limit));
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            insertCell(
-                    scope,
-                    getCopyColumns(site) + slot,
-                    evictedSlot - slot,
-                    site == origin ? logs.getLastIndex(origin) : 0);
-        }
-    }
-
-    private void coverKnownEvents(int scope, int origin, int slot) {
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long throughTimestamp = Math.min(table.get(scope, SLOT_LIMITS + slot), logs.getLastTimestamp(site));
-            raiseCutoff(scope, site, throughTimestamp, origin, table.get(scope, SLOT_IDS + slot));
-        }
-    }
-
-    /**
-     * Like {@link #addMassCancel}, for one that may repeat a copy which this site lacks.
-     *
-     * @param minTimestamp the earliest timestamp of such a copy
-     */
-    public void addPossibleRepeat(int scope, int origin, long requestId, long ageMillis, long minTimestamp) {
-        long limit = computeLimit(origin, ageMillis);
-        unlogged.recordApplication(scope, requestId);
-        postponeDecision(scope);
-        // One with a lower limit does not cover the held postings, so their decision stays open.
-        int slot = table.get(scope, FINAL_LIMIT) != 0 && limit < table.get(scope, SLOT_LIMITS) ? 1 : 0;
-        if (slot == 0) {
-            // A sweep may be unfinished, so this must lower no cut-off.
-            finalizeCutoffs(scope, Long.MAX_VALUE);
-            table.set(scope, FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
-            table.set(scope, EARLIEST_LIMIT, Long.MAX_VALUE);
-        }
-        int evictedSlot = findEarliestRecent(scope, slot);
-        trackMerge(scope, evictedSlot);
-        insertMassCancel(scope, origin, requestId, limit, slot, evictedSlot);
-        coverKnownEvents(scope, origin, slot);
-    }
-
-    /** Covers this site's log through {@code timestamp}, for the mass cancel {@code requestId} of {@code origin}. */
-    public void coverLocalEvents(int scope, int origin, long requestId, long timestamp) {
-        raiseCutoff(scope, localSite, Math.min(timestamp, logs.getLastTimestamp(localSite)), origin, requestId);
-    }
-
-    /** Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy. */
-    public void addRepeat(int scope, int origin, long requestId, long limit) {
-        recordCopy(scope, origin, requestId);
-        merged.recordCopy(scope, origin, requestId);
-        if (isProvisional(scope, requestId)) {
-            table.set(scope, EARLIEST_LIMIT, Math.min(table.get(scope, EARLIEST_LIMIT), limit));
-        }
-    }
-
-    /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
-    public void addCopy(int scope, int origin, long requestId, long ageMillis) {
-        raiseCutoff(
-                scope,
-                origin,
-                Math.min(computeLimit(origin, ageMillis), logs.getLastTimestamp(origin)),
-                origin,
-                requestId);
-        recordCopy(scope, origin, requestId);
-    }
-
-    private void recordCopy(int scope, int origin, long requestId) {
-        int slot = findRecent(scope, requestId);
-        if (slot != NOT_RECENT) {
-            table.set(scope, getCopyColumns(origin) + slot, logs.getLastIndex(origin));
-        }
-    }
-
-    /** Covers all that this site knows, for a mass cancel that no client sent. */
-    public void addUnsolicitedCancel(int scope) {
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            raiseCutoff(scope, site, logs.getLastTimestamp(site), localSite, 0);
-        }
-    }
-
-    /** Covers the log of {@code site} through {@code timestamp}, for a close or disable. */
-    public void addOperatorCutoff(int scope, int site, long timestamp) {
-        raiseCutoff(scope, site, timestamp, /* origin= */ site, 0);
-    }
-
-    /** Returns whether {@code timestamp} in the log of {@code site} is below a final cut-off for all instruments of {@code accountId}. */
-    public boolean coversAccount(int accountId, int site, long timestamp) {
-        int scope = findScope(accountId, Protocol.ALL_INSTRUMENTS);
-        return scope != NO_ROW && coversFinally(scope, site, timestamp);
-    }
-
-    /** Applies an ACCOUNT_WITHDRAWN event of {@code origin}, all of whose targets this site has imported. */
-    public void addWithdrawal(int scope, int origin, Event withdrawal) {
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            raiseCutoff(scope, site, withdrawal.get(EventField.getTimestampField(site)) - 1, origin, 0);
-        }
-    }
-
-    /** Records {@code withdrawal}, the last event of {@code origin}, for {@link #findUnacknowledgedWithdrawal}. */
-    public void recordWithdrawal(int scope, int origin, Event withdrawal) {
-        LOGGED_WITHDRAWALS.addEvent(table, scope, origin, logs.getLastIndex(origin), withdrawal);
-    }
-
-    /** Returns the exclusive cut-off of ACCOUNT_WITHDRAWN events in the log of {@code site}, or 0 if that site has acknowledged them all. */
-    public long findUnacknowledgedWithdrawal(int scope, int site) {
-        return LOGGED_WITHDRAWALS.findUnacknowledgedCutoff(table, scope, site, logs);
-    }
-
-    /** Returns the exclusive cut-off that the mass cancels which this site accepted have set in the log of {@code site}. */
-    public long getLocalCutoff(int scope, int site) {
-        return table.get(scope, LOCAL_CUTOFFS + site);
-    }
-
-    /** Returns false if no mass cancel of any scope covers a posting with {@code timestamp}. */
-    public boolean mayCoverTimestamp(long timestamp) {
-        return timestamp <= highestLimit.get();
-    }
-
-    /** Raises the cut-off of {@code site} if a mass cancel covers its last event, and returns whether one does. */
-    public boolean coverLastEvent(int scope, int site) {
-        boolean hasAppliedMerged = scope != NO_ROW && merged.checkAppliedAll(scope, site);
-        return coverBySlots(scope, site, hasAppliedMerged ? RECENT_SLOT_COUNT : SLOT_COUNT);
-    }
-
-    /** Likewise for the recent mass cancels alone, whose ids are exact. */
-    public boolean coverLastEventByRecent(int scope, int site) {
-        return coverBySlots(scope, site, RECENT_SLOT_COUNT);
-    }
-
-    private boolean coverBySlots(int scope, int site, int slotCount) {
-        long timestamp = logs.getLastTimestamp(site);
-        boolean covered = false;
-        for (int slot = slotCount - 1; scope != NO_ROW && slot >= 0; slot--) {
-            if (timestamp <= table.get(scope, SLOT_LIMITS + slot) && !hasImportedCopy(scope, site, slot)) {
-                raiseCutoff(scope, site, timestamp, findOrigin(scope, slot), table.get(scope, SLOT_IDS + slot));
-                covered = true;
-            }
-        }
-        return covered;
-    }
-
-    public long getCutoffId(int scope, int site) {
-        if (unlogged.getCutoff(scope, site) > getLoggedCutoff(scope, site)) {
-            return unlogged.getRequestId(scope);
-        }
-        return table.get(
-                scope,
-                table.get(scope, PROVISIONAL_CUTOFFS + site) > table.get(scope, CUTOFFS + site)
-                        ? SLOT_IDS
-                        : CUTOFF_IDS + site);
-    }
-
     int insertScope(int accountId, int instrumentId) {
         return insertRequest(accountId, 0, instrumentId);
     }
 
-    /** Returns the exclusive cut-off in the log of {@code site}, provisional or not. */
-    long getCutoff(int scope, int site) {
-        return Math.max(getLoggedCutoff(scope, site), unlogged.getCutoff(scope, site));
+    /**
+     * Withdraws the log of {@code site} through {@code timestamp}.
+     *
+     * @param isLocal whether this site has logged the mass cancel, and so cancels the other sites' postings too
+     * @param cancelId the request id for the cancel events, or 0
+     */
+    public void raiseWatermark(int scope, int site, long timestamp, boolean isLocal, long cancelId) {
+        long watermark = timestamp + 1;
+        if (watermark > table.get(scope, WATERMARKS + site)) {
+            table.set(scope, WATERMARKS + site, watermark);
+            table.set(scope, CANCEL_IDS + site, cancelId);
+        }
+        if (isLocal && watermark > table.get(scope, LOCAL_WATERMARKS + site)) {
+            table.set(scope, LOCAL_WATERMARKS + site, watermark);
+        }
     }
 
-    private long getLoggedCutoff(int scope, int site) {
-        return Math.max(table.get(scope, CUTOFFS + site), table.get(scope, PROVISIONAL_CUTOFFS + site));
+    /** Like {@link #raiseWatermark}, for all that this site has of each log. */
+    public void raiseWatermarksToLogEnds(int scope, boolean isLocal, long cancelId) {
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            raiseWatermark(scope, site, logs.getLastTimestamp(site), isLocal, cancelId);
+        }
     }
 
-    boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
+    /** Withdraws the log of {@code site} through {@code timestamp}, for a close or disable of rules version 5. */
+    public void addOperatorCutoff(int scope, int site, long timestamp) {
+        raiseWatermark(scope, site, timestamp, site == localSite, 0);
+    }
+
+    public long getWatermark(int scope, int site) {
+        return table.get(scope, WATERMARKS + site);
+    }
+
+    public long getLocalWatermark(int scope, int site) {
+        return table.get(scope, LOCAL_WATERMARKS + site);
+    }
+
+    /** Returns whether {@code scope}, which may be {@code NO_ROW}, withdraws {@code timestamp} in the log of {@code site}. */
+    public boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
         return scope != NO_ROW
-                && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_CUTOFFS : CUTOFFS) + site)
-                        || (!onlyIfAcceptedHere && timestamp < unlogged.getCutoff(scope, site))
-                        || (timestamp < table.get(scope, PROVISIONAL_CUTOFFS + site)
-                                && (!onlyIfAcceptedHere || findOrigin(scope, 0) == localSite)));
+                && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_WATERMARKS : WATERMARKS) + site)
+                        || rules5Scopes.coversProvisionally(scope, site, timestamp, onlyIfAcceptedHere));
     }
 
-    boolean coversFinally(int scope, int site, long timestamp) {
-        return timestamp < table.get(scope, CUTOFFS + site);
+    /** Returns the request id for the cancel events of what {@code scope} withdraws in the log of {@code site}. */
+    public long getCancelId(int scope, int site) {
+        return rules5Scopes.getProvisionalWatermark(scope, site) > getWatermark(scope, site)
+                ? rules5Scopes.getProvisionalId(scope, site)
+                : table.get(scope, CANCEL_IDS + site);
     }
 
-    /** Returns whether no copy that would lower a provisional cut-off can still be imported. */
-    boolean isDecidable(int scope) {
-        boolean hasProvisionalCutoff = false;
-        boolean isAcknowledged = true;
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            hasProvisionalCutoff |= table.get(scope, PROVISIONAL_CUTOFFS + site) != 0;
-            isAcknowledged &= !isLoggingPeer(site) || hasImportedCopy(scope, site, 0);
-        }
-        return (isAcknowledged || !hasProvisionalCutoff) && !unlogged.awaitsImport(scope);
+    /** Records {@code withdrawal}, the last event of {@code origin}, for {@link #findUnacknowledgedWatermark}. */
+    public void recordAccountWithdrawal(int scope, int origin, Event withdrawal) {
+        LOGGED_WITHDRAWALS.addEvent(table, scope, origin, logs.getLastIndex(origin), withdrawal);
     }
 
-    /** Makes the provisional cut-offs final, as far as the earliest copy reaches. */
-    void finalizeCutoffs(int scope) {
-        finalizeCutoffs(scope, table.get(scope, EARLIEST_LIMIT));
-        if (!unlogged.isApplied(scope)) {
-            finalizeUnloggedCutoffs(scope);
-        }
-        unlogged.clearScope(scope);
-    }
-
-    private void finalizeCutoffs(int scope, long limit) {
-        if (table.get(scope, FINAL_LIMIT) == 0) {
-            return;
-        }
-        table.set(scope, FINAL_LIMIT, 0);
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long throughTimestamp = Math.min(limit, table.get(scope, PROVISIONAL_CUTOFFS + site) - 1);
-            raiseCutoff(scope, site, throughTimestamp, findOrigin(scope, 0), table.get(scope, SLOT_IDS));
-            table.set(scope, PROVISIONAL_CUTOFFS + site, 0);
-        }
-    }
-
-    boolean isQueued(int scope) {
-        return table.get(scope, QUEUED) != 0;
-    }
-
-    boolean isPostponed(int scope) {
-        return table.get(scope, QUEUED) == POSTPONED;
-    }
-
-    private void postponeDecision(int scope) {
-        if (isQueued(scope)) {
-            table.set(scope, QUEUED, POSTPONED);
-        }
-    }
-
-    void setQueued(int scope, boolean queued) {
-        table.set(scope, QUEUED, queued ? 1 : 0);
-    }
-
-    /** Returns whether a posting that {@code scope} covers is held, or may yet be imported. */
-    boolean awaitsAcknowledgement(int scope) {
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (isLoggingPeer(site) && !hasImportedAll(scope, site)) {
-                return true;
-            }
-        }
-        return isQueued(scope);
-    }
-
-    private boolean isLoggingPeer(int site) {
-        return site != localSite && Sites.contains(membership.getLoggingSites(), site);
-    }
-
-    private boolean isProvisional(int scope, long requestId) {
-        return table.get(scope, FINAL_LIMIT) != 0 && requestId == table.get(scope, SLOT_IDS);
-    }
-
-    /** Returns the highest timestamp that a mass cancel covers, if it is {@code ageMillis} older than the last event of {@code origin}. */
-    public long computeLimit(int origin, long ageMillis) {
-        return logs.getLastTimestamp(origin) - TimeUnit.MILLISECONDS.toNanos(ageMillis) + MAX_CLOCK_DIFFERENCE_NANOS;
-    }
-
-    private boolean hasImportedAll(int scope, int site) {
-        for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            if (table.get(scope, SLOT_IDS + slot) != 0 && !hasImportedCopy(scope, site, slot)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private boolean hasImportedCopy(int scope, int site, int slot) {
-        for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
-            long copyIndex = table.get(scope, getCopyColumns(origin) + slot);
-            if (copyIndex > 0 && logs.getImportedIndex(site, origin) >= copyIndex) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private int findRecent(int scope, long requestId) {
-        for (int slot = 0; scope != NO_ROW && slot < RECENT_SLOT_COUNT; slot++) {
-            if (table.get(scope, SLOT_IDS + slot) == requestId) {
-                return slot;
-            }
-        }
-        return NOT_RECENT;
-    }
-
-    /** Returns a site that logged a copy: this one, if it did. */
-    private int findOrigin(int scope, int slot) {
-        int origin = localSite;
-        while (table.get(scope, getCopyColumns(origin) + slot) == 0) {
-            origin = (origin + 1) % MAX_SITE_COUNT;
-        }
-        return origin;
-    }
-
-    /** A site with a backlog can apply a mass cancel before it imports any number of older ones. */
-    private int findEarliestRecent(int scope, int firstSlot) {
-        int earliest = firstSlot;
-        for (int slot = firstSlot + 1; slot < RECENT_SLOT_COUNT; slot++) {
-            earliest =
-                    table.get(scope, SLOT_LIMITS + slot) <= table.get(scope, SLOT_LIMITS + earliest) ? slot : earliest;
-        }
-        return earliest;
-    }
-
-    private void trackMerge(int scope, int evictedSlot) {
-        if (table.get(scope, SLOT_IDS + evictedSlot) == 0) {
-            return;
-        }
-        long limit = table.get(scope, SLOT_LIMITS + evictedSlot);
-        long mergedLimit = 0;
-        for (int slot = RECENT_SLOT_COUNT; slot < SLOT_COUNT; slot++) {
-            mergedLimit = Math.max(mergedLimit, table.get(scope, SLOT_LIMITS + slot));
-        }
-        long[] copyIndexes = new long[MAX_SITE_COUNT];
-        Arrays.setAll(copyIndexes, site -> table.get(scope, getCopyColumns(site) + evictedSlot));
-        merged.addMassCancel(scope, table.get(scope, SLOT_IDS + evictedSlot), limit, copyIndexes, mergedLimit);
-    }
-
-    private int getOrigins(int scope, int slot) {
-        int origins = Sites.EMPTY_SET;
-        for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            origins |= table.get(scope, getCopyColumns(site) + slot) > 0 ? Sites.toSet(site) : Sites.EMPTY_SET;
-        }
-        return origins;
-    }
-
-    private void mergeRecent(int scope, int oldest) {
-        int origins = getOrigins(scope, oldest);
-        int slot = RECENT_SLOT_COUNT - 1 + origins;
-        if (origins != Sites.EMPTY_SET && slot < SLOT_COUNT) {
-            table.set(scope, SLOT_IDS + slot, table.get(scope, SLOT_IDS + oldest));
-            raiseCell(scope, SLOT_LIMITS + slot, table.get(scope, SLOT_LIMITS + oldest));
-            for (int site = 0; site < MAX_SITE_COUNT; site++) {
-                raiseCell(scope, getCopyColumns(site) + slot, table.get(scope, getCopyColumns(site) + oldest));
-            }
-        }
-    }
-
-    private void insertCell(int scope, int firstColumn, int shiftedCellCount, long value) {
-        for (int column = firstColumn + shiftedCellCount; column > firstColumn; column--) {
-            table.set(scope, column, table.get(scope, column - 1));
-        }
-        table.set(scope, firstColumn, value);
-    }
-
-    private void raiseCell(int scope, int column, long value) {
-        table.set(scope, column, Math.max(table.get(scope, column), value));
-    }
-
-    private static int getCopyColumns(int site) {
-        return COPY_INDEXES + site * SLOT_COUNT;
-    }
-
-    private void raiseCutoff(int scope, int site, long throughTimestamp, int origin, long requestId) {
-        long cutoff = throughTimestamp + 1;
-        if (isProvisional(scope, requestId) && throughTimestamp > table.get(scope, FINAL_LIMIT)) {
-            raiseCell(scope, PROVISIONAL_CUTOFFS + site, cutoff);
-            cutoff = table.get(scope, FINAL_LIMIT) + 1;
-        }
-        if (cutoff > table.get(scope, CUTOFFS + site)) {
-            table.set(scope, CUTOFFS + site, cutoff);
-            table.set(scope, CUTOFF_IDS + site, requestId);
-        }
-        if (origin == localSite && cutoff > table.get(scope, LOCAL_CUTOFFS + site)) {
-            table.set(scope, LOCAL_CUTOFFS + site, cutoff);
-        }
+    /** Returns the watermark of ACCOUNT_WITHDRAWN events in the log of {@code site}, or 0 if it has imported them all. */
+    public long findUnacknowledgedWatermark(int scope, int site) {
+        return LOGGED_WITHDRAWALS.findUnacknowledgedWatermark(table, scope, site, logs);
     }
 }

@@ -309,7 +309,7 @@ public final class Escrow {
         transitions.append(site, kind);
     }
 
-    void setFlag(int posting, int flag, boolean value) {
+    public void setFlag(int posting, int flag, boolean value) {
         postings.setFlag(posting, flag, value);
         verifyAndIndex(posting);
     }

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Each sequence of rising ids becomes one range, and a stray id a range of its own, so the ids between the sequences stay usable.
  */
-final class EvictedIds {
+public final class EvictedIds {
     private static final int MAX_RANGE_COUNT = 16;
 
     /** A counter advances by about the number of shards between two requests for one shard. */
@@ -52,7 +52,8 @@ final class EvictedIds {
     private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
 
     /** Uses the two columns of {@code accounts} from {@code rangeColumn}. */
-    EvictedIds(StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock, Controls controls) {
+    public EvictedIds(
+            StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock, Controls controls) {
         this.accounts = accounts;
         this.rangeColumn = rangeColumn;
         rangeLists = new KeyedRows(store, name + ".rangeLists", LAYOUT);
@@ -60,7 +61,7 @@ final class EvictedIds {
         this.controls = controls;
     }
 
-    boolean containsId(int accountId, long requestId) {
+    public boolean containsId(int accountId, long requestId) {
         long high = accounts.get(accountId, rangeColumn + HIGH);
         if (high != HAS_RANGE_LIST) {
             return requestId <= high && requestId >= accounts.get(accountId, rangeColumn + LOW);
@@ -70,7 +71,7 @@ final class EvictedIds {
         return range < rangeCount && bounds[2 * range + LOW] <= requestId;
     }
 
-    void addId(int accountId, long requestId) {
+    public void addId(int accountId, long requestId) {
         long high = accounts.get(accountId, rangeColumn + HIGH);
         long low = high == 0 ? requestId : accounts.get(accountId, rangeColumn + LOW);
         if (high == 0 || (high != HAS_RANGE_LIST && isOneSequence(high, requestId) && isOneSequence(requestId, low))) {

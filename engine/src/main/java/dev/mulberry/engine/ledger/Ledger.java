@@ -94,6 +94,7 @@ final class Ledger {
                     ORDER_EXPIRED,
                     MASS_CANCEL_ACCEPTED,
                     MASS_CANCELLED,
+                    MASS_CANCEL_APPLIED,
                     ACCOUNT_WITHDRAWN,
                     VENUE_CLOSED,
                     POSTINGS_WITHDRAWN,

@@ -13,26 +13,26 @@ final class LoggedWithdrawals {
     /** By origin: the index of its last such event. */
     private final int indexColumns;
 
-    /** By the site of a target: the highest exclusive cut-off. */
-    private final int cutoffColumns;
+    /** By the site of a target: the highest watermark. */
+    private final int watermarkColumns;
 
     LoggedWithdrawals(RowLayout layout) {
         indexColumns = layout.addLongs(MAX_SITE_COUNT);
-        cutoffColumns = layout.addLongs(MAX_SITE_COUNT);
+        watermarkColumns = layout.addLongs(MAX_SITE_COUNT);
     }
 
     void addEvent(Table table, int scope, int origin, long index, Event withdrawal) {
         table.set(scope, indexColumns + origin, index);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long cutoff = withdrawal.get(EventField.getTimestampField(site));
-            table.set(scope, cutoffColumns + site, Math.max(cutoff, table.get(scope, cutoffColumns + site)));
+            long watermark = withdrawal.get(EventField.getTimestampField(site));
+            table.set(scope, watermarkColumns + site, Math.max(watermark, table.get(scope, watermarkColumns + site)));
         }
     }
 
-    long findUnacknowledgedCutoff(Table table, int scope, int site, OriginLogs logs) {
+    long findUnacknowledgedWatermark(Table table, int scope, int site, OriginLogs logs) {
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             if (table.get(scope, indexColumns + origin) > logs.getImportedIndex(site, origin)) {
-                return table.get(scope, cutoffColumns + site);
+                return table.get(scope, watermarkColumns + site);
             }
         }
         return 0;

@@ -252,7 +252,7 @@ public final class Postings extends RequestRows {
         return posting;
     }
 
-    void queueReview(int posting) {
+    public void queueReview(int posting) {
         if (!hasAnyFlag(posting, FLAG_REVIEW_QUEUED)) {
             setFlag(posting, FLAG_REVIEW_QUEUED, true);
             reviewQueue.append(posting);

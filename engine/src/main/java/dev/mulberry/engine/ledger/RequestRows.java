@@ -44,7 +44,7 @@ public class RequestRows extends KeyedRows {
         return ((long) accountId << Integer.SIZE) | Integer.toUnsignedLong(instrumentId);
     }
 
-    static int unpackAccountId(long packedIds) {
+    public static int unpackAccountId(long packedIds) {
         return (int) (packedIds >>> Integer.SIZE);
     }
 }

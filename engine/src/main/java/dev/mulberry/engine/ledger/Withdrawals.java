@@ -9,6 +9,8 @@ import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Tells in constant time whether a mass cancel, a disable or the close has withdrawn a posting or a waiting order. Such a row
@@ -26,6 +28,15 @@ public final class Withdrawals {
     private static final int EVICTED_CUTOFFS_PER_SCOPE = 8;
     private static final int EVICTED_CUTOFF_RULES_VERSION = 5;
 
+    /** State of a later layer that is kept by scope, and evicted with it. */
+    public interface ScopeAttachment {
+        /** Returns whether a posting that {@code scope} withdraws may yet be imported, so that the scope must stay. */
+        boolean awaitsAcknowledgement(int scope);
+
+        void deleteScope(int scope);
+    }
+
+    private final List<ScopeAttachment> attachments = new ArrayList<>();
     private final CancelScopes scopes;
     private final Postings postings;
     private final Controls controls;
@@ -56,6 +67,10 @@ public final class Withdrawals {
 
     public CancelScopes getScopes() {
         return scopes;
+    }
+
+    public void addAttachment(ScopeAttachment attachment) {
+        attachments.add(attachment);
     }
 
     /** Returns whether any book may hold a withdrawn row, which its sums then include. */
@@ -146,7 +161,7 @@ public final class Withdrawals {
         }
     }
 
-    private long getPostedTimestamp(int posting) {
+    public long getPostedTimestamp(int posting) {
         return postings.getTable().get(posting, Postings.POSTED_TIMESTAMP);
     }
 
@@ -175,11 +190,17 @@ public final class Withdrawals {
         if (scope != NO_ROW
                 && scopes.getInstrumentId(scope) != Protocol.ALL_INSTRUMENTS
                 && !isUnswept(scopes.getAccountId(scope))
-                && !scopes.awaitsAcknowledgement(scope)) {
+                && !scopes.getRules5Scopes().awaitsAcknowledgement(scope)
+                && attachments.stream().noneMatch(attachment -> attachment.awaitsAcknowledgement(scope))) {
             if (controls.getRulesVersion() >= EVICTED_CUTOFF_RULES_VERSION) {
                 evictedCutoffs.addCutoff(
-                        scopes.getAccountId(scope), scopes.getInstrumentId(scope), scopes.getCutoff(scope, localSite));
+                        scopes.getAccountId(scope),
+                        scopes.getInstrumentId(scope),
+                        Math.max(
+                                scopes.getWatermark(scope, localSite),
+                                scopes.getRules5Scopes().getProvisionalWatermark(scope, localSite)));
             }
+            attachments.forEach(attachment -> attachment.deleteScope(scope));
             scopes.deleteRow(scope);
         }
     }

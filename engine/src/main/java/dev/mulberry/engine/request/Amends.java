@@ -3,6 +3,7 @@ package dev.mulberry.engine.request;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -10,6 +11,7 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;

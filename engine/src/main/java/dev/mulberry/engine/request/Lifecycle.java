@@ -2,22 +2,32 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.cancel.AccountWithdrawals;
+import dev.mulberry.engine.cancel.AppliedMassCancels;
+import dev.mulberry.engine.cancel.Cancels;
+import dev.mulberry.engine.cancel.DeferredCancels;
+import dev.mulberry.engine.cancel.EarlyCancels;
+import dev.mulberry.engine.cancel.MassCancelIds;
+import dev.mulberry.engine.cancel.MassCancels;
+import dev.mulberry.engine.cancel.WithdrawalSweep;
+import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.EarlyCancels;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.legacy.Rules3MassCancels;
+import dev.mulberry.engine.legacy.Rules5MassCancels;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
-import dev.mulberry.protocol.Protocol;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,7 +46,9 @@ public final class Lifecycle {
     private final Cancels cancels;
     private final Amends amends;
     private final MassCancels massCancels;
-    private final AwaitedMassCancels awaitedMassCancels;
+    private final AppliedMassCancels appliedMassCancels;
+    private final AccountWithdrawals accountWithdrawals;
+    private final Rules5MassCancels rules5MassCancels;
     private final Rules3MassCancels rules3MassCancels;
     private final VenueCloses closes;
     private final OperatorCutoffs operatorCutoffs;
@@ -62,15 +74,20 @@ public final class Lifecycle {
         this.orders = orders;
         this.log = log;
         maintenance = new PostingMaintenance(state, log, mover);
-        cancels = new Cancels(state, log, orders, maintenance, this::targetsRemoteOrder);
+        cancels = new Cancels(state, log, orders, maintenance::reportInDoubtQuota, this::targetsRemoteOrder);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
         withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
         amends = new Amends(state, log, maintenance, withdrawnRows);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
-        awaitedMassCancels = new AwaitedMassCancels(state);
-        massCancels = new MassCancels(state, log, sweep, rules3MassCancels, deferredCancels, awaitedMassCancels);
+        accountWithdrawals = new AccountWithdrawals(state, log, sweep, deferredCancels);
+        appliedMassCancels = new AppliedMassCancels(state);
+        state.withdrawals().addAttachment(appliedMassCancels);
+        MassCancelIds ids = new MassCancelIds(state);
+        rules5MassCancels = new Rules5MassCancels(
+                state, log, sweep, appliedMassCancels, ids, rules3MassCancels, deferredCancels, accountWithdrawals);
+        massCancels = new MassCancels(state, log, sweep, appliedMassCancels, ids, deferredCancels, rules5MassCancels);
         closes = new VenueCloses(state, log, sweep);
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
@@ -136,43 +153,9 @@ public final class Lifecycle {
         }
     }
 
-    /** Returns whether {@link #applyEarlyMassCancel} may have an effect. */
-    public boolean needsEarlyMassCancel(int accountId, long requestId, int instrumentId) {
-        return massCancels.needsEarlyCopy(accountId, requestId, instrumentId)
-                && !deferredCancels.containsCopy(accountId, requestId, instrumentId);
-    }
-
-    /** Likewise for an unsolicited mass cancel that covers this site's log through {@code timestamp}. */
-    public boolean needsEarlyWithdrawal(int accountId, long timestamp) {
-        return massCancels.needsEarlyWithdrawal(accountId, timestamp);
-    }
-
-    /** Acts on another site's mass cancel before its event arrives. The parameters are those of {@code PendingMassCancel}. */
-    public void applyEarlyMassCancel(
-            int accountId, long requestId, int instrumentId, long acceptanceTimestamp, boolean followsTombstone) {
-        if (requestId == MassCancels.UNSOLICITED && needsEarlyWithdrawal(accountId, acceptanceTimestamp)) {
-            massCancels.coverLocalEvents(request.reset(accountId, 0, Protocol.ALL_INSTRUMENTS, 0), acceptanceTimestamp);
-        }
-        if (acceptanceTimestamp <= 0 || !needsEarlyMassCancel(accountId, requestId, instrumentId)) {
-            return;
-        }
-        request.reset(accountId, requestId, instrumentId, 0);
-        long earliestTimestamp = Math.min(acceptanceTimestamp, awaitedMassCancels.findAcceptanceTimestamp(request));
-        if (followsTombstone) {
-            massCancels.coverBeforeImport(request, earliestTimestamp);
-        } else if (log.canAppend() && deferredCancels.getCount() == 0) {
-            massCancels.logEarlyCopy(request, earliestTimestamp);
-        } else if (deferredCancels.getCount() < state.settings().maxLiveRows()) {
-            deferredCancels.appendEarlyMassCancel(request, earliestTimestamp);
-        }
-        if (massCancels.needsEarlyCopy(accountId, requestId, instrumentId)) {
-            awaitedMassCancels.addMassCancel(request, earliestTimestamp);
-        }
-    }
-
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
-        massCancels.onImportedEvent(origin, event);
+        applyImportedWithdrawals(origin, event);
         closes.onImportedEvent(origin, event);
         operatorCutoffs.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
@@ -311,12 +294,24 @@ public final class Lifecycle {
         return amends;
     }
 
-    MassCancels getMassCancels() {
+    public MassCancels getMassCancels() {
         return massCancels;
     }
 
-    AwaitedMassCancels getAwaitedMassCancels() {
-        return awaitedMassCancels;
+    public AppliedMassCancels getAppliedMassCancels() {
+        return appliedMassCancels;
+    }
+
+    public AccountWithdrawals getAccountWithdrawals() {
+        return accountWithdrawals;
+    }
+
+    public Rules5MassCancels getRules5MassCancels() {
+        return rules5MassCancels;
+    }
+
+    public boolean hasHeldPostings() {
+        return withdrawnRows.getHeldPostings().hasUndecidedScope();
     }
 
     VenueCloses getCloses() {
@@ -325,6 +320,25 @@ public final class Lifecycle {
 
     DeferredCancels getDeferredCancels() {
         return deferredCancels;
+    }
+
+    /** An event's type selects its rules, because sites switch to a new rules version at different times. */
+    private void applyImportedWithdrawals(int origin, Event event) {
+        switch (event.getType()) {
+            case MASS_CANCEL_APPLIED -> massCancels.onImportedCopy(origin, event);
+            case MASS_CANCELLED -> rules5MassCancels.onImportedMassCancel(origin, event);
+            case ACCOUNT_WITHDRAWN -> accountWithdrawals.onImportedWithdrawal(origin, event);
+            case POSTED -> {
+                massCancels.onImportedPosting(origin, event);
+                rules5MassCancels.onImportedPosting(origin, event);
+                if (state.controls().getInstruments().isDelisted(event.getInstrumentId())) {
+                    sweep.startSweep(event.getAccountId());
+                }
+                accountWithdrawals.onImportedPosting(event);
+                rules5MassCancels.coverByAwaitedMassCancels(event);
+            }
+            default -> {}
+        }
     }
 
     private void consumeEarlyCancel(Event event) {

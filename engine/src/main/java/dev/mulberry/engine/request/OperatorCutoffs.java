@@ -5,13 +5,14 @@ import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.cancel.WithdrawalSweep;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.legacy.Rules5CancelScopes;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
@@ -75,7 +76,7 @@ public final class OperatorCutoffs {
      * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close
      */
     public void applyCutoff(int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {
-        long limit = wallNanos + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+        long limit = wallNanos + Rules5CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
         int change = changes.findRow(accountId, operatorSite);
         if (change == NO_ROW) {
             change = changes.insertRow(accountId, operatorSite);
@@ -169,7 +170,7 @@ public final class OperatorCutoffs {
         if (state.clock().getWallNanos() != HybridTimestamp.UNSTAMPED) {
             long maxLimit =
                     Math.max(state.clock().getLastTimestamp(), state.clock().getWallNanos())
-                            + CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+                            + Rules5CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
             changes.getTable()
                     .set(change, LIMIT, Math.min(maxLimit, changes.getTable().get(change, LIMIT)));
         }

@@ -2,6 +2,8 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.cancel.DeferredCancels;
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
@@ -13,6 +15,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -100,7 +103,7 @@ public final class RequestIntake {
             request.replacedTimestamp = orderDecoder.replacedTimestamp();
         }
         order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
-        if (RequestRules.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
+        if (Request.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
             orderProcessor.reviewAfterResume(request.instrumentId);
         }
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
@@ -136,20 +139,19 @@ public final class RequestIntake {
     public void applyMassCancel(DirectBuffer buffer, int offset, int length) {
         MassCancelCommandDecoder command = massCancelDecoder.wrap(
                 buffer, offset, MassCancelCommandDecoder.BLOCK_LENGTH, MassCancelCommandDecoder.SCHEMA_VERSION);
-        boolean hasAllFields = length >= MassCancelCommandDecoder.BLOCK_LENGTH && hasWithdrawalRules();
+        boolean hasAllFields = length >= MassCancelCommandDecoder.senderIdEncodingOffset() && hasWithdrawalRules();
         request.reset(
                 command.accountId(),
                 command.requestId(),
                 command.instrumentId(),
                 hasAllFields ? command.targetRequestId() : 0);
         request.ageMillis = hasAllFields ? Math.max(0, command.ageMillis()) : 0;
+        request.senderId = length >= MassCancelCommandDecoder.BLOCK_LENGTH ? Math.max(0, command.senderId()) : 0;
         if (!validateMassCancel()) {
             return;
         }
         if (request.targetRequestId == 0) {
-            runMassCancel(
-                    hasAllFields && command.afterReconnection() != 0,
-                    hasAllFields && command.ageMillis() == MassCancels.AGE_OF_FIRST_COPY);
+            runMassCancel(hasAllFields && command.afterReconnection() != 0, hasAllFields ? command.ageMillis() : 0);
         } else {
             withdrawRequest(command.atAllSites() != 0);
         }
@@ -159,7 +161,7 @@ public final class RequestIntake {
     public void cancelAccount(int accountId) {
         request.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0);
         if (validateMassCancel()) {
-            runMassCancel(/* afterReconnection= */ false, /* isFirstCopy= */ true);
+            runMassCancel(/* afterReconnection= */ false, MassCancels.AGE_OF_FIRST_COPY);
         }
     }
 
@@ -180,22 +182,14 @@ public final class RequestIntake {
             lifecycle.getOperatorCutoffs().runReview();
             return;
         }
-        switch (lifecycle.getDeferredCancels().removeOldest(request)) {
+        int kind = lifecycle.getDeferredCancels().removeOldest(request);
+        switch (kind) {
             case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
-            case DeferredCancels.KIND_MASS_CANCEL ->
-                lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ false);
-            case DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION ->
-                lifecycle.getMassCancels().acceptRequest(request, /* afterReconnection= */ true);
-            case DeferredCancels.KIND_EARLY_MASS_CANCEL -> {
-                if (lifecycle.needsEarlyMassCancel(request.accountId, request.requestId, request.instrumentId)) {
-                    lifecycle.getMassCancels().logEarlyCopy(request);
-                }
-            }
-            case DeferredCancels.KIND_SETBACK_REVIEW ->
-                lifecycle.getMassCancels().reviewSetback(request);
+            case DeferredCancels.KIND_REMOTE_CANCEL -> lifecycle.getCancels().runRemoteCancel(request);
+            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().logIfUnknown(request);
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
-                lifecycle.getMassCancels().logWithdrawal(request.accountId);
-            default -> lifecycle.getCancels().runRemoteCancel(request);
+                lifecycle.getAccountWithdrawals().logWithdrawal(request.accountId);
+            default -> lifecycle.getRules5MassCancels().runDeferredCancel(kind, request);
         }
     }
 
@@ -203,8 +197,8 @@ public final class RequestIntake {
     private boolean validateMassCancel() {
         boolean hasValidScope = request.targetRequestId == 0
                 ? request.instrumentId >= Protocol.ALL_INSTRUMENTS
-                : request.targetRequestId > 0 && RequestRules.isValidId(request.instrumentId);
-        if (!RequestRules.isValidId(request.accountId) || request.requestId <= 0 || !hasValidScope) {
+                : request.targetRequestId > 0 && Request.isValidId(request.instrumentId);
+        if (!Request.isValidId(request.accountId) || request.requestId <= 0 || !hasValidScope) {
             refuseRequest(Reason.INVALID_ARGUMENT);
         } else if (log.getRefusalReason() == Reason.SITE_RETIRED) {
             refuseRequest(Reason.SITE_RETIRED);
@@ -214,32 +208,15 @@ public final class RequestIntake {
         return false;
     }
 
-    private void runMassCancel(boolean afterReconnection, boolean isFirstCopy) {
-        MassCancels massCancels = lifecycle.getMassCancels();
-        if (massCancels.mayBeEvicted(request)) {
-            refuseRequest(Reason.REQUEST_ID_REUSED);
-            return;
-        }
-        boolean needsNoEvent = (hasWithdrawalRules() && massCancels.isRepeat(request))
-                || lifecycle.getDeferredCancels().containsMassCancel(request);
-        if ((needsNoEvent || massCancels.isAwaited(request)) && (isFirstCopy || !massCancels.mayBeOvertaken(request))) {
-            listener.onDuplicate(request.accountId, request.requestId, request.instrumentId, /* firstEventIndex= */ 0);
-        }
-        if (needsNoEvent) {
-            return;
-        }
-        if (log.canAppend()) {
-            massCancels.acceptRequest(request, afterReconnection);
-        } else if (hasWithdrawalRules() && request.requestId == MassCancels.UNSOLICITED) {
-            massCancels.withdrawKnownRows(request.accountId);
-            lifecycle.getDeferredCancels().append(DeferredCancels.KIND_ACCOUNT_WITHDRAWAL, request);
-        } else if (lifecycle.getDeferredCancels().getCount() >= state.settings().maxLiveRows()) {
-            refuseRequest(Reason.OVERLOADED);
+    private void runMassCancel(boolean afterReconnection, long ageMillis) {
+        if (request.requestId == MassCancels.UNSOLICITED && hasWithdrawalRules()) {
+            lifecycle.getAccountWithdrawals().withdrawAccount(request);
+        } else if (lifecycle.getRules5MassCancels().governsRequest(request)) {
+            lifecycle
+                    .getRules5MassCancels()
+                    .applyClientCopy(request, afterReconnection, ageMillis == MassCancels.AGE_OF_FIRST_COPY, listener);
         } else {
-            deferCancel(
-                    afterReconnection
-                            ? DeferredCancels.KIND_MASS_CANCEL_AFTER_RECONNECTION
-                            : DeferredCancels.KIND_MASS_CANCEL);
+            lifecycle.getMassCancels().applyClientCopy(request, ageMillis, listener);
         }
     }
 
@@ -297,8 +274,8 @@ public final class RequestIntake {
 
     /** Runs {@link #request} unless it ran before; {@code rowCount} is the size of the table that it may grow. */
     private void admitRequest(int templateId, int rowCount) {
-        if (!RequestRules.isValidId(request.accountId)
-                || !RequestRules.isValidId(request.instrumentId)
+        if (!Request.isValidId(request.accountId)
+                || !Request.isValidId(request.instrumentId)
                 || request.requestId <= 0) {
             refuseRequest(Reason.INVALID_ARGUMENT);
             return;
@@ -334,7 +311,7 @@ public final class RequestIntake {
 
     private boolean awaitsMassCancel(int templateId) {
         return (templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID)
-                && lifecycle.getAwaitedMassCancels().blocksRequest(request);
+                && lifecycle.getRules5MassCancels().blocksRequest(request);
     }
 
     private boolean isCancelledInAdvance(RequestTable.Status status) {
@@ -422,7 +399,7 @@ public final class RequestIntake {
         int instrumentId = request.instrumentId;
         int lotSize = Math.max(1, state.controls().getInstruments().getLotSize(instrumentId));
         if (lotSize != state.escrow().getLots().getLoggedLotSize(state.getLocalSite(), instrumentId)
-                && RequestRules.isValidId(instrumentId)
+                && Request.isValidId(instrumentId)
                 && log.canAppend()) {
             log.append(log.beginEvent(EventType.LOT_SIZE_SET)
                     .set(EventField.INSTRUMENT_ID, instrumentId)

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.request;
 
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
@@ -21,10 +22,6 @@ final class RequestRules {
 
     RequestRules(ShardState state) {
         this.state = state;
-    }
-
-    static boolean isValidId(int id) {
-        return id >= 0 && id <= EngineSettings.MAX_ID;
     }
 
     /** Checks a posting or an order. */

@@ -2,6 +2,7 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
+import dev.mulberry.engine.cancel.WithdrawalSweep;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -71,8 +72,9 @@ final class VenueCloses {
 
     void onImportedEvent(int origin, Event event) {
         if (event.getType() == EventType.POSTED) {
-            if (scopes.mayCoverTimestamp(event.getTimestamp())
-                    && scopes.coverLastEvent(scopes.findScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS), origin)) {
+            if (scopes.getRules5Scopes().mayCoverTimestamp(event.getTimestamp())
+                    && scopes.getRules5Scopes()
+                            .coverLastEvent(scopes.findScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS), origin)) {
                 sweep.startSweep(event.getAccountId());
             }
         } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
@@ -86,9 +88,9 @@ final class VenueCloses {
         int scope = state.withdrawals().findOrCreateScope(Withdrawals.ALL_ACCOUNTS, ALL_INSTRUMENTS);
         if (closeNumber > knownPostingCloseCount) {
             knownPostingCloseCount = closeNumber;
-            scopes.addMassCancel(scope, origin, closeNumber, /* ageMillis= */ 0);
+            scopes.getRules5Scopes().addMassCancel(scope, origin, closeNumber, /* ageMillis= */ 0);
         } else {
-            scopes.addCopy(scope, origin, closeNumber, /* ageMillis= */ 0);
+            scopes.getRules5Scopes().addCopy(scope, origin, closeNumber, /* ageMillis= */ 0);
         }
         if (origin == state.getLocalSite()) {
             loggedPostingCloseCount = closeNumber;

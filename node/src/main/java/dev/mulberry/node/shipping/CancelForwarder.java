@@ -4,14 +4,11 @@ import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
-import dev.mulberry.engine.request.MassCancels;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.shard.Shard;
-import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,12 +24,7 @@ final class CancelForwarder {
 
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** No copy of a mass cancel may be logged ahead of its account's tombstones: a third site could import it without them. */
-    private final Set<Integer> accountIdsWithTombstones = new HashSet<>();
-
-    /** The accounts that stay in {@link #accountIdsWithTombstones} when the current scan of the pending cancels ends. */
-    private final Set<Integer> rescannedAccountIds = new HashSet<>();
-
+    private final Rules5Forwarding rules5Forwarding = new Rules5Forwarding();
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
@@ -43,9 +35,6 @@ final class CancelForwarder {
 
     /** A scan visits the pending cancels, and then the scopes of mass cancels. */
     private boolean isScanningScopes;
-
-    /** Whether {@link #accountIdsWithTombstones} is complete. */
-    private boolean hasAllCancels;
 
     private int scanCursor;
     private long nextScanNanos;
@@ -61,42 +50,44 @@ final class CancelForwarder {
         if (!isActive) {
             scanCursor = 0;
             isScanningScopes = false;
-            hasAllCancels = false;
+            rules5Forwarding.reset();
             nextScanNanos = 0;
         }
         isActive = isReceiverBehind;
     }
 
-    void onCancelPending(int origin, Event event) {
-        if (isActive && origin != link.getSite()) {
-            unsentCancels.add(new PendingCancel(
-                    event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId()));
-            if (unsentCancels.size() >= SCAN_STEP_ROWS) {
-                flushCancels();
+    /** Returns whether {@link #onCancelEvent} takes events of {@code type}. */
+    static boolean isCancel(EventType type) {
+        return type == EventType.CANCEL_PENDING
+                || type == EventType.MASS_CANCEL_APPLIED
+                || type == EventType.ACCOUNT_WITHDRAWN
+                || type == EventType.MASS_CANCELLED;
+    }
+
+    /** Sends a local or imported event ahead. The receiver logs its own copy, and so relays it to the third site. */
+    void onCancelEvent(int origin, Event event) {
+        if (!isActive || origin == link.getSite()) {
+            return;
+        }
+        int accountId = event.getAccountId();
+        long requestId = event.getRequestId();
+        int instrumentId = event.getInstrumentId();
+        switch (event.getType()) {
+            case CANCEL_PENDING ->
+                unsentCancels.add(new PendingCancel(accountId, requestId, instrumentId, event.getTargetRequestId()));
+            case MASS_CANCEL_APPLIED -> {
+                if (PendingMassCancel.maySendAhead(requestId)) {
+                    unsentMassCancels.add(PendingMassCancel.createApplied(
+                            accountId, requestId, instrumentId, event.get(EventField.SENDER_ID)));
+                }
             }
+            case ACCOUNT_WITHDRAWN ->
+                unsentMassCancels.add(PendingMassCancel.createAccountWithdrawal(
+                        accountId, event.get(EventField.getTimestampField(link.getSite()))));
+            case MASS_CANCELLED -> rules5Forwarding.addEvent(event, unsentMassCancels);
+            default -> throw new IllegalArgumentException("not a cancel: " + event);
         }
-    }
-
-    void onMassCancelled(int origin, Event event) {
-        if (isActive && hasAllCancels && origin != link.getSite()) {
-            long acceptanceTimestamp =
-                    event.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(event.get(EventField.AGE_MILLIS));
-            addMassCancel(new PendingMassCancel(
-                    event.getAccountId(), event.getRequestId(), event.getInstrumentId(), acceptanceTimestamp));
-        }
-    }
-
-    void onAccountWithdrawn(int origin, Event event) {
-        if (isActive && origin != link.getSite()) {
-            long cutoff = event.get(EventField.getTimestampField(link.getSite()));
-            addMassCancel(new PendingMassCancel(
-                    event.getAccountId(), MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, cutoff - 1));
-        }
-    }
-
-    private void addMassCancel(PendingMassCancel massCancel) {
-        unsentMassCancels.add(massCancel);
-        if (unsentMassCancels.size() >= SCAN_STEP_ROWS) {
+        if (Math.max(unsentCancels.size(), unsentMassCancels.size()) >= SCAN_STEP_ROWS) {
             flushCancels();
         }
     }
@@ -113,7 +104,7 @@ final class CancelForwarder {
     void scanNextRows(long nowNanos) {
         if (!isScanningScopes) {
             if (scanCursor == 0) {
-                rescannedAccountIds.clear();
+                rules5Forwarding.beginCancelScan();
             }
             scanCursor =
                     shard.getEngine().scanPendingCancels(link.getSite(), scanCursor, SCAN_STEP_ROWS, unsentCancels);
@@ -121,8 +112,7 @@ final class CancelForwarder {
             if (!isScanningScopes) {
                 return;
             }
-            hasAllCancels = true;
-            accountIdsWithTombstones.retainAll(rescannedAccountIds);
+            rules5Forwarding.endCancelScan();
         }
         scanCursor = shard.getEngine()
                 .scanPendingMassCancels(link.getSite(), scanCursor, SCAN_STEP_SCOPES, unsentMassCancels);
@@ -138,18 +128,11 @@ final class CancelForwarder {
         }
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         if (!unsentCancels.isEmpty()) {
-            unsentCancels.stream()
-                    .filter(cancel -> !shard.getEngine()
-                            .hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId()))
-                    .forEach(cancel -> {
-                        accountIdsWithTombstones.add(cancel.accountId());
-                        rescannedAccountIds.add(cancel.accountId());
-                    });
+            rules5Forwarding.recordTombstones(shard.getEngine(), unsentCancels);
             sender.sendEarlyCancels(destination, unsentCancels);
             unsentCancels.clear();
         }
-        unsentMassCancels.replaceAll(massCancel ->
-                massCancel.withFollowsTombstone(accountIdsWithTombstones.contains(massCancel.accountId())));
+        unsentMassCancels.replaceAll(rules5Forwarding::markTombstones);
         if (!unsentMassCancels.isEmpty()) {
             sender.sendEarlyMassCancels(destination, unsentMassCancels);
             unsentMassCancels.clear();

@@ -100,7 +100,10 @@ final class ShippingReader {
             return;
         }
         MassCancelsDecoder group = message.massCancels();
-        if (group.actingBlockLength() < MassCancelsDecoder.sbeBlockLength()
+        boolean hasSenders = header.version() >= MassCancelsDecoder.senderIdSinceVersion();
+        int minBlockLength =
+                hasSenders ? MassCancelsDecoder.sbeBlockLength() : MassCancelsDecoder.senderIdEncodingOffset();
+        if (group.actingBlockLength() < minBlockLength
                 || (long) group.count() * group.actingBlockLength() > availableBytes) {
             return;
         }
@@ -112,6 +115,7 @@ final class ShippingReader {
                             item.accountId(),
                             item.requestId(),
                             item.instrumentId(),
+                            hasSenders ? item.senderId() : 0,
                             item.acceptanceTimestamp(),
                             item.followsTombstone() != 0));
         }

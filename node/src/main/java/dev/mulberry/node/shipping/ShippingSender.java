@@ -140,7 +140,8 @@ final class ShippingSender {
                     .instrumentId(massCancel.instrumentId())
                     .requestId(massCancel.requestId())
                     .acceptanceTimestamp(massCancel.acceptanceTimestamp())
-                    .followsTombstone((short) (massCancel.followsTombstone() ? 1 : 0));
+                    .followsTombstone((short) (massCancel.followsTombstone() ? 1 : 0))
+                    .senderId(massCancel.senderId());
         }
         sendOutput(destination, encoder.limit());
     }

@@ -3,7 +3,6 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
-import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -75,15 +74,9 @@ final class SiteExporter {
     }
 
     void onEvent(int origin, Event event) {
-        if (event.getType() == EventType.MASS_CANCELLED && isRequested(origin)) {
+        if (CancelForwarder.isCancel(event.getType()) && isRequested(origin)) {
             hasCancel = true;
-            cancelForwarder.onMassCancelled(origin, event);
-        } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN && isRequested(origin)) {
-            hasCancel = true;
-            cancelForwarder.onAccountWithdrawn(origin, event);
-        } else if (event.getType() == EventType.CANCEL_PENDING && isRequested(origin)) {
-            hasCancel = true;
-            cancelForwarder.onCancelPending(origin, event);
+            cancelForwarder.onCancelEvent(origin, event);
         } else if (isUrgent(event) && isRequested(origin)) {
             hasUrgentEvent = true;
         }

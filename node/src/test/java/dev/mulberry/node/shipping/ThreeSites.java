@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.engine.request.MassCancels;
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
@@ -134,7 +135,8 @@ final class ThreeSites implements TimeSource {
 
     /** The mass cancel must be the last request. */
     boolean hasAppliedLastMassCancel(int site) {
-        return !getEngine(site).needsEarlyMassCancel(DEALER, lastRequestId, INSTRUMENT);
+        return !getEngine(site)
+                .needsEarlyMassCancel(PendingMassCancel.createApplied(DEALER, lastRequestId, INSTRUMENT, 0));
     }
 
     void cancelOnDisconnect(int site) {

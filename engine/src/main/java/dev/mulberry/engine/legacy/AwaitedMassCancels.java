@@ -1,10 +1,11 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.legacy;
 
-import static dev.mulberry.engine.ledger.CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
+import static dev.mulberry.engine.legacy.Rules5CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Membership;

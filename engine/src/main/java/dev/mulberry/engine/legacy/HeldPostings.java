@@ -1,13 +1,19 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
+import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.CancelScopes;
+import dev.mulberry.engine.ledger.Escrow;
+import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.protocol.RequestIdOrder;
 
 /**
- * Keeps out of their books, without cancelling them, the postings that a mass cancel covers unless it is a repeat. Only a site that is
+ * Keeps out of their books, without cancelling them, the postings that a mass cancel of rules version 5 covers unless it is a repeat. Only a site that is
  * cut off may know of the first copy, so the decision waits until every site has acknowledged the mass cancel.
  */
 public final class HeldPostings {
@@ -16,6 +22,7 @@ public final class HeldPostings {
     private final Books books;
     private final Withdrawals withdrawals;
     private final CancelScopes scopes;
+    private final Rules5CancelScopes rules5Scopes;
 
     /** The scopes that wait for other sites. A scope has at most one row in the two queues. */
     private final RowQueue undecidedScopes;
@@ -29,6 +36,7 @@ public final class HeldPostings {
         books = state.books();
         withdrawals = state.withdrawals();
         scopes = withdrawals.getScopes();
+        rules5Scopes = scopes.getRules5Scopes();
         undecidedScopes = new RowQueue(state.store(), "heldPostings.undecidedScopes", 1);
         decidableScopes = new RowQueue(state.store(), "heldPostings.decidableScopes", 1);
     }
@@ -59,6 +67,10 @@ public final class HeldPostings {
         }
     }
 
+    public boolean hasUndecidedScope() {
+        return !undecidedScopes.isEmpty() || !decidableScopes.isEmpty();
+    }
+
     /** Returns whether {@link #decideNextScope} has work. */
     public boolean hasScopeToReview() {
         return !decidableScopes.isEmpty() || mustMoveFirstScope();
@@ -74,12 +86,12 @@ public final class HeldPostings {
         }
         int scope = (int) decidableScopes.removeHead();
         // The account's sweep must have ended, so that a decision spares only held postings.
-        if (!scopes.isDecidable(scope) || withdrawals.isUnswept(scopes.getAccountId(scope))) {
+        if (!rules5Scopes.isDecidable(scope) || withdrawals.isUnswept(scopes.getAccountId(scope))) {
             requeueScope(scope);
             return NO_ROW;
         }
-        scopes.setQueued(scope, false);
-        scopes.finalizeCutoffs(scope);
+        rules5Scopes.setQueued(scope, false);
+        rules5Scopes.finalizeCutoffs(scope);
         return scope;
     }
 
@@ -89,17 +101,17 @@ public final class HeldPostings {
             return false;
         }
         int scope = undecidedScopes.getInt(undecidedScopes.getHead(), 0);
-        return scopes.isDecidable(scope) || scopes.isPostponed(scope);
+        return rules5Scopes.isDecidable(scope) || rules5Scopes.isPostponed(scope);
     }
 
     private void requeueScope(int scope) {
-        scopes.setQueued(scope, true);
-        (scopes.isDecidable(scope) ? decidableScopes : undecidedScopes).append(scope);
+        rules5Scopes.setQueued(scope, true);
+        (rules5Scopes.isDecidable(scope) ? decidableScopes : undecidedScopes).append(scope);
     }
 
     private void awaitDecision(int scope, int posting) {
-        if (coversPosting(scope, posting) && !scopes.isQueued(scope)) {
-            scopes.setQueued(scope, true);
+        if (coversPosting(scope, posting) && !rules5Scopes.isQueued(scope)) {
+            rules5Scopes.setQueued(scope, true);
             undecidedScopes.append(scope);
         }
     }
@@ -107,20 +119,19 @@ public final class HeldPostings {
     private boolean endsPosting(int scope, int posting) {
         int site = postings.getPostingSite(posting);
         return coversPosting(scope, posting)
-                && (scopes.coversFinally(scope, site, getPostedTimestamp(posting))
-                        || !RequestIdOrder.isEarlier(scopes.getCutoffId(scope, site), postings.getRequestId(posting)));
+                && (withdrawals.getPostedTimestamp(posting) < scopes.getWatermark(scope, site)
+                        || !RequestIdOrder.isEarlier(scopes.getCancelId(scope, site), postings.getRequestId(posting)));
     }
 
     private boolean coversPosting(int scope, int posting) {
         return scopes.coversEvent(
-                scope, postings.getPostingSite(posting), getPostedTimestamp(posting), /* onlyIfAcceptedHere= */ false);
+                scope,
+                postings.getPostingSite(posting),
+                withdrawals.getPostedTimestamp(posting),
+                /* onlyIfAcceptedHere= */ false);
     }
 
     private int findScope(int posting, int instrumentId) {
         return scopes.findScope(postings.getAccountId(posting), instrumentId);
-    }
-
-    private long getPostedTimestamp(int posting) {
-        return postings.getTable().get(posting, Postings.POSTED_TIMESTAMP);
     }
 }

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.cancel;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
@@ -10,6 +10,7 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.matching.Order;
@@ -17,6 +18,7 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -29,7 +31,7 @@ import java.util.function.Predicate;
  * <p>The cancel of a target that is not live here is a tombstone, which every site acknowledges. Only the site that ran a
  * request remembers it, and not for long, so the answer is "never ran" only if every site has said so.
  */
-final class Cancels {
+public final class Cancels {
     private static final int LOGGED_EARLY_CANCEL_RULES_VERSION = 4;
 
     private final ShardState state;
@@ -38,15 +40,18 @@ final class Cancels {
     private final PendingRequests pending;
     private final WaitingOrders orders;
     private final EventLog log;
-    private final PostingMaintenance maintenance;
+
+    /** Logs the quota of a posting that is in doubt, if that is unreported. */
+    private final IntConsumer inDoubtReporter;
+
     private final Predicate<Request> targetsRemoteOrder;
     private final Order order = new Order();
 
-    Cancels(
+    public Cancels(
             ShardState state,
             EventLog log,
             WaitingOrders orders,
-            PostingMaintenance maintenance,
+            IntConsumer inDoubtReporter,
             Predicate<Request> targetsRemoteOrder) {
         this.state = state;
         postings = state.postings();
@@ -54,12 +59,12 @@ final class Cancels {
         pending = state.pending();
         this.orders = orders;
         this.log = log;
-        this.maintenance = maintenance;
+        this.inDoubtReporter = inDoubtReporter;
         this.targetsRemoteOrder = targetsRemoteOrder;
     }
 
     /** Gives a client's cancel its first answer. */
-    void startCancel(Request cancel) {
+    public void startCancel(Request cancel) {
         boolean found = cancelOrder(cancel);
         int posting = findFirstPosting(cancel);
         while (posting != NO_ROW) {
@@ -77,7 +82,7 @@ final class Cancels {
      * Cancels the target if it is an order that waits here. The answer precedes this site's acknowledgement of a remote
      * cancel, so the cancel's site cannot conclude that no site had the target.
      */
-    boolean cancelOrder(Request cancel) {
+    public boolean cancelOrder(Request cancel) {
         int row = orders.findFirst(cancel.accountId, cancel.targetRequestId, cancel.instrumentId);
         if (row == NO_ROW) {
             return false;
@@ -94,7 +99,7 @@ final class Cancels {
     }
 
     /** Logs another site's cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
-    void runRemoteCancel(Request cancel) {
+    public void runRemoteCancel(Request cancel) {
         cancelOrder(cancel);
         int posting = logsEarlyCancels() ? findFirstPosting(cancel) : NO_ROW;
         while (posting != NO_ROW) {
@@ -106,12 +111,12 @@ final class Cancels {
         }
     }
 
-    boolean logsEarlyCancels() {
+    public boolean logsEarlyCancels() {
         return state.controls().getRulesVersion() >= LOGGED_EARLY_CANCEL_RULES_VERSION;
     }
 
     /** Logs this site's check of the target of another site's {@code tombstone}, before it acknowledges that. */
-    void reportTargetCheck(Event tombstone) {
+    public void reportTargetCheck(Event tombstone) {
         Reason check = pending.getLocalTargetCheck(tombstone);
         if (check != Reason.OUTCOME_UNKNOWN && log.canAppend() && !isFirstEventOfReplacement()) {
             log.appendBeforeAcknowledgement(log.beginAnswer(
@@ -124,12 +129,12 @@ final class Cancels {
         }
     }
 
-    void cancelPosting(Request cancel, int posting) {
+    public void cancelPosting(Request cancel, int posting) {
         escrow.applyTransitions(posting);
         int postingSite = postings.getPostingSite(posting);
         if (findAwaitedSites(posting, Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
                 && !escrow.hasUndecidedMove(posting)) {
-            maintenance.reportInDoubtQuota(posting);
+            inDoubtReporter.accept(posting);
             logCancelled(cancel, postingSite, escrow.getFilled(posting), Reason.NONE);
         } else {
             log.append(cancel.beginAnswer(log, EventType.CANCEL_PENDING, postingSite));
@@ -137,14 +142,14 @@ final class Cancels {
     }
 
     /** Stops local fills of the target without an event. */
-    void stopPostings(Request cancel) {
+    public void stopPostings(Request cancel) {
         for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
             escrow.stopFilling(posting);
         }
     }
 
     /** Gives a pending cancel its final answer if that is safe, and otherwise waits for the sites in the way. */
-    void reviewCancel(int row, Request cancel) {
+    public void reviewCancel(int row, Request cancel) {
         int postingSite = pending.getPostingSite(row);
         int acknowledgingSites = pending.getAcknowledgingSites(row);
         int awaitedSites =
@@ -154,7 +159,7 @@ final class Cancels {
         for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
             if (pending.isTombstone(row) || postings.getPostingSite(posting) == postingSite) {
                 escrow.applyTransitions(posting);
-                maintenance.reportInDoubtQuota(posting);
+                inDoubtReporter.accept(posting);
                 awaitedSites |= findAwaitedSites(posting, acknowledgingSites);
                 undecided |= escrow.hasUndecidedMove(posting);
                 filled = Math.max(0, filled) + escrow.getFilled(posting);

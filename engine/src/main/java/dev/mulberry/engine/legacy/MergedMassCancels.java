@@ -1,4 +1,4 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
@@ -13,7 +13,7 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The mass cancels that {@link CancelScopes} has merged while some site may lack them. A merged slot cannot tell that a site has applied each
+ * The mass cancels that {@link Rules5CancelScopes} has merged while some site may lack them. A merged slot cannot tell that a site has applied each
  * of its mass cancels through another copy, and would then cover that site's next postings. A row lasts until every site has acknowledged
  * a copy, which follows any copy of its own, so that no imported copy is taken for a new mass cancel.
  *

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 

@@ -1,12 +1,14 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.legacy;
 
-import static dev.mulberry.engine.request.MassCancels.UNSOLICITED;
+import static dev.mulberry.engine.cancel.MassCancels.UNSOLICITED;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.cancel.Cancels;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
@@ -24,7 +26,7 @@ import dev.mulberry.protocol.Protocol;
  * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it arrives, and
  * cancels such a posting when it imports it: the posting's own site may be lost before it hears.
  */
-final class Rules3MassCancels {
+public final class Rules3MassCancels {
     private static final int LATE_TARGET_RULES_VERSION = 3;
 
     private static final RowLayout LAYOUT = new RowLayout();
@@ -48,7 +50,7 @@ final class Rules3MassCancels {
 
     private final Request cancel = new Request();
 
-    Rules3MassCancels(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+    public Rules3MassCancels(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
         this.state = state;
         postings = state.postings();
         this.orders = orders;
@@ -66,7 +68,7 @@ final class Rules3MassCancels {
         addJob(localSite, request.accountId, request.requestId, request.instrumentId);
     }
 
-    void addJob(int origin, int accountId, long requestId, int instrumentId) {
+    public void addJob(int origin, int accountId, long requestId, int instrumentId) {
         if (requestId != UNSOLICITED && state.controls().getRulesVersion() >= LATE_TARGET_RULES_VERSION) {
             state.requests().addMassCancel(origin, accountId, requestId, instrumentId);
         }
@@ -80,7 +82,7 @@ final class Rules3MassCancels {
         }
     }
 
-    void onImportedPosting(int origin, Event posted) {
+    public void onImportedPosting(int origin, Event posted) {
         long massCancelId = state.requests()
                 .findCoveringMassCancel(posted.getAccountId(), posted.getRequestId(), posted.getInstrumentId());
         if (massCancelId == 0) {
@@ -95,12 +97,12 @@ final class Rules3MassCancels {
                 cancel, postings.findAtSite(cancel.accountId, cancel.targetRequestId, cancel.instrumentId, origin));
     }
 
-    boolean hasJob() {
+    public boolean hasJob() {
         return !jobs.isEmpty();
     }
 
     /** Examines one posting or order of the oldest job. */
-    void runStep() {
+    public void runStep() {
         int job = jobs.getHead();
         int accountId = jobs.getInt(job, ACCOUNT_ID);
         if (jobs.get(job, STARTED) == 0) {

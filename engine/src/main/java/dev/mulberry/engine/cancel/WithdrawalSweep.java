@@ -1,4 +1,4 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.cancel;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
@@ -15,7 +15,7 @@ import dev.mulberry.engine.state.Table;
  * Finds the rows that {@link Withdrawals} covers, one row per step. An account has one sweep however many mass cancels it sends,
  * and the accounts take turns.
  */
-final class WithdrawalSweep {
+public final class WithdrawalSweep {
     private static final int UNVISITED_POSTINGS = 0;
     private static final int UNVISITED_ORDERS = 1;
 
@@ -28,7 +28,7 @@ final class WithdrawalSweep {
     private final RowScan closePostingScan;
     private final RowScan closeOrderScan;
 
-    WithdrawalSweep(ShardState state, WaitingOrders orders, WithdrawnRows rows) {
+    public WithdrawalSweep(ShardState state, WaitingOrders orders, WithdrawnRows rows) {
         withdrawals = state.withdrawals();
         postings = state.postings();
         this.orders = orders;
@@ -40,7 +40,7 @@ final class WithdrawalSweep {
     }
 
     /** Has every row of {@code accountId}, which may be {@link Withdrawals#ALL_ACCOUNTS}, visited once more. */
-    void startSweep(int accountId) {
+    public void startSweep(int accountId) {
         if (accountId == Withdrawals.ALL_ACCOUNTS) {
             closePostingScan.restart();
             closeOrderScan.restart();
@@ -60,11 +60,11 @@ final class WithdrawalSweep {
     }
 
     /** Returns the shard time from which {@link #runStep} has work. */
-    long getNextStepNanos() {
+    public long getNextStepNanos() {
         return accountQueue.isEmpty() && !rows.getHeldPostings().hasScopeToReview() ? rows.getNextTimeoutNanos() : 0;
     }
 
-    void runStep() {
+    public void runStep() {
         if (rows.cancelOverduePosting()) {
             return;
         }

@@ -1,49 +1,56 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.EventLog;
-import dev.mulberry.engine.ledger.PendingRequests;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.protocol.Reason;
 
 /** The client request being run. The instance is reused; an argument that its kind lacks is 0. */
-final class Request {
-    static final long NOT_PENDING = -1;
+public final class Request {
+    public static final long NOT_PENDING = -1;
 
-    int accountId;
-    long requestId;
-    int instrumentId;
-    long targetRequestId;
-    short side;
-    short timeInForce;
-    long price;
-    long quantity;
-    long minQuantity;
+    public int accountId;
+    public long requestId;
+    public int instrumentId;
+    public long targetRequestId;
+    public short side;
+    public short timeInForce;
+    public long price;
+    public long quantity;
+    public long minQuantity;
 
     /** A posting's suspension timeout or an order's quota wait. */
-    int timeoutMillis;
+    public int timeoutMillis;
 
-    int priceProtectionBps;
+    public int priceProtectionBps;
 
-    /** See {@link Replacements}. */
-    long replacedRequestId;
+    /** See {@code Replacements}. */
+    public long replacedRequestId;
 
-    long replacedTimestamp;
+    public long replacedTimestamp;
+
+    /** See {@link EventField#SENDER_ID}. */
+    public long senderId;
 
     /** See {@link EventField#AGE_MILLIS}. */
-    long ageMillis;
+    public long ageMillis;
 
     /** The timestamp of the event that made the request pending, or {@link #NOT_PENDING}. */
-    long pendingTimestamp;
+    public long pendingTimestamp;
 
     /** See {@link EventField#FORWARDER}. */
     private int forwarder;
 
-    Request reset(int newAccountId, long newRequestId, int newInstrumentId, long newTargetRequestId) {
+    /** Returns whether {@code id} can be the id of an account or an instrument. */
+    public static boolean isValidId(int id) {
+        return id >= 0 && id <= EngineSettings.MAX_ID;
+    }
+
+    public Request reset(int newAccountId, long newRequestId, int newInstrumentId, long newTargetRequestId) {
         accountId = newAccountId;
         requestId = newRequestId;
         instrumentId = newInstrumentId;
@@ -57,13 +64,14 @@ final class Request {
         priceProtectionBps = 0;
         replacedRequestId = 0;
         replacedTimestamp = 0;
+        senderId = 0;
         ageMillis = 0;
         forwarder = 0;
         pendingTimestamp = NOT_PENDING;
         return this;
     }
 
-    Request loadPending(PendingRequests pending, int row) {
+    public Request loadPending(PendingRequests pending, int row) {
         reset(
                 pending.getAccountId(row),
                 pending.getRequestId(row),
@@ -77,7 +85,7 @@ final class Request {
     }
 
     /** Hashes what makes two requests with one id different. It equals {@link #hashRules4Arguments} for an amend or a cancel. */
-    long hashArguments(int templateId) {
+    public long hashArguments(int templateId) {
         long options = ((long) timeoutMillis << Integer.SIZE) | Integer.toUnsignedLong(priceProtectionBps);
         long hash = hashRules4Arguments(templateId);
         boolean hasOptions =
@@ -86,20 +94,20 @@ final class Request {
     }
 
     /** Returns the hash that rules versions 1 to 4 record. */
-    long hashRules4Arguments(int templateId) {
+    public long hashRules4Arguments(int templateId) {
         long kind = ((long) templateId << Integer.SIZE) | ((long) side << Short.SIZE) | timeInForce;
         return KeyHash.combine(
                 KeyHash.combine(KeyHash.combine(kind, targetRequestId), price), KeyHash.combine(quantity, minQuantity));
     }
 
-    Event beginAnswer(EventLog log, EventType type, int postingSite) {
+    public Event beginAnswer(EventLog log, EventType type, int postingSite) {
         return log.beginAnswer(type, accountId, requestId, instrumentId)
                 .set(EventField.TARGET_REQUEST_ID, targetRequestId)
                 .set(EventField.POSTING_SITE, postingSite)
                 .set(EventField.FORWARDER, forwarder);
     }
 
-    void reject(EventLog log, Reason reason) {
+    public void reject(EventLog log, Reason reason) {
         log.append(beginAnswer(log, EventType.REJECTED, 0).set(EventField.REASON, reason.value()));
     }
 }

@@ -1,13 +1,17 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.cancel;
 
+import dev.mulberry.engine.ledger.EvictedIds;
+import dev.mulberry.engine.ledger.RequestRows;
+import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.KeyHash;
+import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.Table;
 
 /**
  * The mass cancels that this site has applied, of any origin: the latest exactly, and the others as ranges of ids. They have a table
- * of their own because the client library repeats one hours later, and orders would evict it from the {@link RequestTable} in seconds.
+ * of their own because the client library repeats one hours later, and orders would evict it from the request table in seconds.
  * A Bloom filter tells most unused ids inside a range from the evicted ones.
  */
 public final class MassCancelIds {
@@ -31,6 +35,9 @@ public final class MassCancelIds {
     /** Has {@link #capacity} rows of 64 bits. */
     private final Table filter;
 
+    /** The negative ids of closes and disables. None is evicted, because one that ran again would clear an open venue. */
+    private final KeyedRows withdrawalIds;
+
     public MassCancelIds(ShardState state) {
         capacity = Math.max(MIN_CAPACITY, state.settings().maxRetainedRequests() / RETAINED_REQUESTS_PER_ENTRY);
         entries = new RecentTable(state.store(), "massCancelIds.recent", capacity, ENTRIES_PER_BUCKET);
@@ -42,10 +49,13 @@ public final class MassCancelIds {
         filteredIds =
                 new EvictedIds(state.store(), "massCancelIds.filtered", filteredRanges, 0, state.clock(), controls);
         filter = state.store().createTable("massCancelIds.filter", 1);
+        withdrawalIds = new KeyedRows(state.store(), "massCancelIds.withdrawalIds", KeyedRows.createLayout());
     }
 
     public boolean containsId(int accountId, long requestId, int instrumentId) {
-        return entries.find(RequestRows.packIds(accountId, instrumentId), requestId) != RecentTable.ABSENT;
+        return requestId < 0
+                ? withdrawalIds.findRow(accountId, requestId) != Table.NO_ROW
+                : entries.find(RequestRows.packIds(accountId, instrumentId), requestId) != RecentTable.ABSENT;
     }
 
     /** Returns false if no mass cancel of the account with {@code requestId} has been evicted. */
@@ -59,6 +69,10 @@ public final class MassCancelIds {
     }
 
     public void addId(int accountId, long requestId, int instrumentId) {
+        if (requestId < 0) {
+            withdrawalIds.insertRow(accountId, requestId);
+            return;
+        }
         if (entries.getCount() == capacity) {
             evictId(RequestRows.unpackAccountId(entries.getOldestFirstKey()), entries.getOldestSecondKey());
         }

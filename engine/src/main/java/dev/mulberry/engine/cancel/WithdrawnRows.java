@@ -1,14 +1,15 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.cancel;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
-import dev.mulberry.engine.ledger.HeldPostings;
 import dev.mulberry.engine.ledger.Postings;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.legacy.HeldPostings;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
@@ -20,7 +21,7 @@ import dev.mulberry.protocol.Reason;
  * Ends withdrawn postings and orders. A posting is cancelled by its home and by the site that accepted the mass cancel. Any other
  * site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel arrives in time.
  */
-final class WithdrawnRows {
+public final class WithdrawnRows {
     private static final int ACCOUNT_RULES_VERSION = 5;
     private static final long REMOTE_CANCEL_TIMEOUT_NANOS = 5000 * ShardClock.NANOS_PER_MILLI;
 
@@ -50,7 +51,7 @@ final class WithdrawnRows {
     private final Request cancel = new Request();
     private final Order order = new Order();
 
-    WithdrawnRows(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+    public WithdrawnRows(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
         this.state = state;
         withdrawals = state.withdrawals();
         postings = state.postings();
@@ -61,12 +62,12 @@ final class WithdrawnRows {
         stoppedPostings = new RowQueue(state.store(), "withdrawnRows.stoppedPostings", LAYOUT.getWidth());
     }
 
-    HeldPostings getHeldPostings() {
+    public HeldPostings getHeldPostings() {
         return heldPostings;
     }
 
     /** Cancels, stops or holds {@code posting}, which may be {@code NO_ROW}, if it is withdrawn. */
-    void reviewPosting(int posting) {
+    public void reviewPosting(int posting) {
         if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
             return;
         }
@@ -83,7 +84,7 @@ final class WithdrawnRows {
         }
         int scope = withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ false);
         long massCancelId =
-                scope == NO_ROW ? 0 : withdrawals.getScopes().getCutoffId(scope, postings.getPostingSite(posting));
+                scope == NO_ROW ? 0 : withdrawals.getScopes().getCancelId(scope, postings.getPostingSite(posting));
         if (postings.getHome(posting) == state.getLocalSite()
                 || withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ true) != NO_ROW) {
             cancelPosting(posting, massCancelId);
@@ -93,7 +94,7 @@ final class WithdrawnRows {
     }
 
     /** Takes {@code posting} out of its book, and cancels it under {@code cancelId} unless another site's cancel arrives in time. */
-    void stopPosting(int posting, long cancelId) {
+    public void stopPosting(int posting, long cancelId) {
         if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
             state.escrow().withdrawPosting(posting);
             long accountKey = state.controls().getRulesVersion() >= ACCOUNT_RULES_VERSION ? getAccountKey(posting) : 0;
@@ -115,7 +116,7 @@ final class WithdrawnRows {
         orders.loadOrder(row, order);
         int scope = withdrawals.findOrderScope(order.getAccountId(), order.getInstrumentId(), orders.getTimestamp(row));
         if (scope != NO_ROW) {
-            long massCancelId = withdrawals.getScopes().getCutoffId(scope, state.getLocalSite());
+            long massCancelId = withdrawals.getScopes().getCancelId(scope, state.getLocalSite());
             cancels.cancelOrder(
                     cancel.reset(order.getAccountId(), massCancelId, order.getInstrumentId(), order.getRequestId()));
             rematchOrders(order.getBook());

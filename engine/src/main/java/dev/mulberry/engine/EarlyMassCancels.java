@@ -1,0 +1,79 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.ledger.CancelScopes;
+import dev.mulberry.engine.ledger.Request;
+import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.request.Lifecycle;
+import java.util.List;
+
+/**
+ * Finds the mass cancels to send ahead of a site's backlog, and applies those that other sites send. An early copy runs
+ * under the rules of its event, whatever this site's rules version, as that event will.
+ */
+final class EarlyMassCancels {
+    private final CancelScopes scopes;
+    private final Lifecycle lifecycle;
+
+    EarlyMassCancels(CancelScopes scopes, Lifecycle lifecycle) {
+        this.scopes = scopes;
+        this.lifecycle = lifecycle;
+    }
+
+    boolean needsCopy(PendingMassCancel copy) {
+        if (copy.isAccountWithdrawal()) {
+            return lifecycle.getAccountWithdrawals().needsEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+        }
+        return copy.isOfRules5()
+                ? lifecycle
+                        .getRules5MassCancels()
+                        .needsEarlyCopy(copy.accountId(), copy.requestId(), copy.instrumentId())
+                : lifecycle.getMassCancels().needsEarlyCopy(toRequest(copy));
+    }
+
+    void applyCopy(PendingMassCancel copy) {
+        if (copy.isAccountWithdrawal()) {
+            lifecycle.getAccountWithdrawals().applyEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+        } else if (copy.isOfRules5()) {
+            lifecycle.getRules5MassCancels().applyEarlyCopy(copy);
+        } else {
+            lifecycle.getMassCancels().applyEarlyCopy(toRequest(copy));
+        }
+    }
+
+    /** See {@link ShardEngine#scanPendingMassCancels}. */
+    int scanScopes(int site, int cursor, int maxRowCount, List<PendingMassCancel> copies) {
+        int lastRow = (int) Math.min(scopes.getLastRow(), (long) cursor + maxRowCount);
+        for (int scope = cursor + 1; scope <= lastRow; scope++) {
+            if (scopes.isLive(scope) && scopes.getAccountId(scope) != Withdrawals.ALL_ACCOUNTS) {
+                scanScope(scope, site, copies);
+            }
+        }
+        return lastRow == scopes.getLastRow() ? 0 : lastRow;
+    }
+
+    private void scanScope(int scope, int site, List<PendingMassCancel> copies) {
+        int accountId = scopes.getAccountId(scope);
+        int instrumentId = scopes.getInstrumentId(scope);
+        long watermark = scopes.findUnacknowledgedWatermark(scope, site);
+        if (watermark > 0) {
+            copies.add(PendingMassCancel.createAccountWithdrawal(accountId, watermark));
+        }
+        scopes.getRules5Scopes()
+                .visitUnacknowledged(
+                        scope,
+                        site,
+                        (requestId, timestamp) ->
+                                copies.add(new PendingMassCancel(accountId, requestId, instrumentId, timestamp)));
+        lifecycle.getAppliedMassCancels().visitMissingSlots(scope, site, (requestId, senderId) -> {
+            if (PendingMassCancel.maySendAhead(requestId)) {
+                copies.add(PendingMassCancel.createApplied(accountId, requestId, instrumentId, senderId));
+            }
+        });
+    }
+
+    private static Request toRequest(PendingMassCancel copy) {
+        Request request = new Request().reset(copy.accountId(), copy.requestId(), copy.instrumentId(), 0);
+        request.senderId = copy.senderId();
+        return request;
+    }
+}

@@ -1,0 +1,128 @@
+package dev.mulberry.engine.cancel;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.ledger.Request;
+import dev.mulberry.engine.ledger.RequestRows;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.legacy.DeferralAges;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowMeter;
+import dev.mulberry.engine.state.RowPool;
+import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.engine.state.StateStore;
+
+/** The cancels that were committed while the shard could log no event. All of them run before it fills again. */
+public final class DeferredCancels {
+    public static final int KIND_CANCEL = 0;
+
+    /** Another site's cancel of an order that waits here, or its early cancel of a posting. */
+    public static final int KIND_REMOTE_CANCEL = 2;
+
+    /** The event of an account withdrawal, which has already taken effect at this site. */
+    public static final int KIND_ACCOUNT_WITHDRAWAL = 4;
+
+    /** A copy of a mass cancel from any source. The other numbers below it are those of {@code Rules5MassCancels}. */
+    public static final int KIND_MASS_CANCEL = 7;
+
+    private static final int ACCOUNT_ID = 1;
+    private static final int REQUEST_ID = 2;
+    private static final int INSTRUMENT_ID = 3;
+    private static final int TARGET_REQUEST_ID = 4;
+
+    /** A mass cancel has no target. */
+    private static final int SENDER_ID = TARGET_REQUEST_ID;
+
+    private static final int AGE_COLUMNS = 5;
+
+    private final RowQueue queue;
+    private final RowMeter meter;
+    private final int capacity;
+    private final DeferralAges ages;
+
+    /** An index of the mass cancels in {@link #queue}, by scope and request id. */
+    private final KeyedRows massCancelIds;
+
+    public DeferredCancels(ShardState state) {
+        StateStore store = state.store();
+        queue = new RowQueue(store, "deferredCancels.queue", AGE_COLUMNS + DeferralAges.COLUMN_COUNT);
+        massCancelIds = new KeyedRows(store, "deferredCancels.massCancelIds", KeyedRows.createLayout());
+        meter = store.getRowMeter();
+        meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
+        capacity = state.settings().maxLiveRows();
+        ages = new DeferralAges(state, queue, AGE_COLUMNS);
+    }
+
+    public RowPool getRows() {
+        return queue;
+    }
+
+    public int getCount() {
+        return queue.getCount();
+    }
+
+    public boolean isFull() {
+        return getCount() >= capacity;
+    }
+
+    public DeferralAges getAges() {
+        return ages;
+    }
+
+    public void append(int kind, Request cancel) {
+        ages.recordLocalAcceptance(appendRow(kind, cancel), cancel.ageMillis);
+    }
+
+    /** Returns the row of {@code cancel}, which has no age. */
+    public int appendRow(int kind, Request cancel) {
+        meter.addRows(cancel.accountId, 1);
+        int row = queue.append(kind);
+        queue.set(row, ACCOUNT_ID, cancel.accountId);
+        queue.set(row, REQUEST_ID, cancel.requestId);
+        queue.set(row, INSTRUMENT_ID, cancel.instrumentId);
+        queue.set(row, TARGET_REQUEST_ID, cancel.targetRequestId);
+        return row;
+    }
+
+    void appendMassCancel(Request copy) {
+        queue.set(appendRow(KIND_MASS_CANCEL, copy), SENDER_ID, copy.senderId);
+        addMassCancelId(copy.accountId, copy.requestId, copy.instrumentId);
+    }
+
+    /** Returns whether a copy of the mass cancel is queued. */
+    boolean containsCopy(Request copy) {
+        return containsMassCancelId(copy.accountId, copy.requestId, copy.instrumentId);
+    }
+
+    /** Moves the oldest cancel into {@code cancel} and returns its kind. */
+    public int removeOldest(Request cancel) {
+        int row = queue.getHead();
+        int kind = queue.getInt(row, 0);
+        cancel.reset(queue.getInt(row, ACCOUNT_ID), queue.get(row, REQUEST_ID), queue.getInt(row, INSTRUMENT_ID), 0);
+        if (kind == KIND_MASS_CANCEL) {
+            cancel.senderId = queue.get(row, SENDER_ID);
+            removeMassCancelId(cancel.accountId, cancel.requestId, cancel.instrumentId);
+        } else {
+            cancel.targetRequestId = queue.get(row, TARGET_REQUEST_ID);
+            cancel.ageMillis = ages.computeAgeMillis(row);
+        }
+        meter.addRows(cancel.accountId, -1);
+        queue.removeHead();
+        return kind;
+    }
+
+    public void addMassCancelId(int accountId, long requestId, int instrumentId) {
+        massCancelIds.insertRow(RequestRows.packIds(accountId, instrumentId), requestId);
+    }
+
+    public boolean containsMassCancelId(int accountId, long requestId, int instrumentId) {
+        return massCancelIds.findRow(RequestRows.packIds(accountId, instrumentId), requestId) != NO_ROW;
+    }
+
+    public void removeMassCancelId(int accountId, long requestId, int instrumentId) {
+        int row = massCancelIds.findRow(RequestRows.packIds(accountId, instrumentId), requestId);
+        if (row != NO_ROW) {
+            massCancelIds.deleteRow(row);
+        }
+    }
+}
