@@ -14,8 +14,8 @@ public final class EntryWriter {
     /** The length of an entry without commands. */
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH + EntryHeaderEncoder.BLOCK_LENGTH;
 
-    /** The rules version until all sites are upgraded. Every earlier release imports its events. */
-    public static final int MIN_RULES_VERSION = 3;
+    /** The rules version of new entries until all sites are upgraded: that of 0.6.0, the oldest release of a peer. */
+    public static final int MIN_RULES_VERSION = 5;
 
     /** The newest rules version that this release applies. */
     public static final int MAX_RULES_VERSION = EntryHeaderEncoder.SCHEMA_VERSION;

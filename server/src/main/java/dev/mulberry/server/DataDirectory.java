@@ -28,10 +28,10 @@ import java.util.SequencedMap;
  */
 final class DataDirectory implements Closeable {
     /** Raise it whenever an earlier release would misread a file, or ignore one that it must not. */
-    private static final String VERSION_PREFIX = "version=2 ";
+    private static final String VERSION_PREFIX = "version=3 ";
 
-    /** Releases 0.1.0 to 0.5.0 wrote this version, and refuse any other before they open a data file. */
-    private static final String PREVIOUS_VERSION_PREFIX = "version=1 ";
+    /** Releases 0.1.0 to 0.5.0 wrote version 1, and 0.6.0 version 2. Each refuses a later one before it opens any data. */
+    private static final List<String> ACCEPTED_VERSION_PREFIXES = List.of("version=1 ", "version=2 ", VERSION_PREFIX);
 
     private final FileChannel lockChannel;
 
@@ -80,7 +80,9 @@ final class DataDirectory implements Closeable {
                 textsByFile.put(file, Files.readString(file, StandardCharsets.ISO_8859_1));
             }
         }
-        List<String> acceptedTexts = List.of(expected, PREVIOUS_VERSION_PREFIX + identity);
+        List<String> acceptedTexts = ACCEPTED_VERSION_PREFIXES.stream()
+                .map(prefix -> prefix + identity)
+                .toList();
         if (!textsByFile.isEmpty()
                 && textsByFile.values().stream().map(String::strip).noneMatch(acceptedTexts::contains)) {
             Map.Entry<Path, String> actual = textsByFile.firstEntry();

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     @TempDir
@@ -34,7 +36,7 @@ class DataDirectoryTest {
         Files.move(directory.resolve("data/a1"), directory.resolve("data/a2"));
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a2")))
-                .hasMessageContaining("belongs to 'version=2 node=a1");
+                .hasMessageContaining("belongs to 'version=3 node=a1");
     }
 
     @Test
@@ -49,15 +51,16 @@ class DataDirectoryTest {
                 .hasMessageContaining("belongs to");
     }
 
-    /** Releases up to 0.5.0 start only if the file equals their own text, which has version 1. */
-    @Test
-    void raisesTheVersionSoThatEarlierReleasesRefuseTheDirectory() throws IOException {
+    /** Releases up to 0.5.0 accept only version 1, and release 0.6.0 only versions 1 and 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void raisesTheVersionSoThatEarlierReleasesRefuseTheDirectory(int version) throws IOException {
         ClusterConfiguration cluster = TestClusters.createCluster(directory);
-        Path file = createIdentityOfVersion(cluster, 1);
+        Path file = createIdentityOfVersion(cluster, version);
         String previousIdentity = Files.readString(file);
 
         try (var _ = DataDirectory.lockDirectory(cluster, cluster.getNode("a1"))) {
-            assertThat(file).hasContent(previousIdentity.replace("version=1", "version=2"));
+            assertThat(file).hasContent(previousIdentity.replace("version=" + version, "version=3"));
         }
     }
 
@@ -75,10 +78,10 @@ class DataDirectoryTest {
     @Test
     void refusesTheDirectoryOfALaterRelease() throws IOException {
         ClusterConfiguration cluster = TestClusters.createCluster(directory);
-        createIdentityOfVersion(cluster, 3);
+        createIdentityOfVersion(cluster, 4);
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a1")))
-                .hasMessageContainingAll("version=3", "version=2");
+                .hasMessageContainingAll("version=4", "version=3");
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.engine.settings.EngineSettings;
-import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -26,7 +25,6 @@ final class InstrumentCommands {
     static void registerCommands(ControlLoop control, NodeContext node) {
         InstrumentCommands commands = new InstrumentCommands(node);
         control.registerEdit("instruments.load", Scope.WRITER, commands::defineInstruments);
-        // Release 0.4.0 refuses this name, whereas it would ignore the rules in a row of instruments.load.
         control.registerEdit("instruments.define", Scope.WRITER, commands::defineInstruments);
         control.registerEdit("instruments.delist", Scope.SITE_LEADER, commands::delistInstrument);
     }
@@ -60,7 +58,6 @@ final class InstrumentCommands {
             InstrumentRules storedRules = data.getInstrumentRules(instrument.id());
             InstrumentRules rules = parseRules(row, existing == null ? InstrumentRules.NONE : storedRules);
             if (!rules.equals(storedRules)) {
-                requireUpgradedNodes();
                 changedRules.put(instrument.id(), rules);
             }
         }
@@ -74,19 +71,9 @@ final class InstrumentCommands {
     private String delistInstrument(List<Arguments> rows, ChangeSet changes) {
         Instrument instrument = requireInstrument(rows.getFirst().getText(0), changes.getData());
         if (!changes.getData().isDelisted(instrument.id())) {
-            requireUpgradedNodes();
             changes.addRestriction(new Restriction(RestrictionKind.INSTRUMENT_DELISTING, instrument.id()));
         }
         return "delisted " + instrument.symbol();
-    }
-
-    /** An older node would stop receiving halts at the first change for rules or a delisting. */
-    private void requireUpgradedNodes() {
-        if (node.getSiteRulesVersion() < InstrumentControls.FIRST_RULES_VERSION) {
-            throw new CommandException(
-                    Reason.UNAVAILABLE,
-                    "instrument rules and delisting need every node to report release 0.5.0 or later; see `mulberry status`");
-        }
     }
 
     private static InstrumentRules parseRules(Arguments row, InstrumentRules current) {

@@ -326,10 +326,7 @@ final class RetirementCoordinator implements PeriodicService {
     }
 
     private static String describeRefusal(int site, CommandException refusal) {
-        return "site " + NodeId.formatSiteName(site)
-                + (refusal.getReason() == Reason.UNKNOWN_COMMAND
-                        ? " runs an older release; upgrade it first"
-                        : " did not consent: " + refusal.getDetail());
+        return "site " + NodeId.formatSiteName(site) + " did not consent: " + refusal.getDetail();
     }
 
     private boolean isDecided(Invocation invocation, RetirementProposal proposal) {

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
- * A decided retire order can start it too. Other nodes adopt that decision, and each records it on its disk.
+ * Other nodes adopt that decision, and each records it on its disk.
  *
  * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins with the
  * newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
  *
- * <p>A release that lacks a command refuses it, and so counts like a node that is down. Confined to the control loop.
+ * <p>Confined to the control loop.
  */
 public final class RulesNegotiator implements PeriodicService {
     /** Returns the newest version that the node's release applies. */
@@ -36,8 +36,8 @@ public final class RulesNegotiator implements PeriodicService {
 
     private static final String ACTIVE_VERSION_COMMAND = "rules.active";
 
-    /** Returns whether the node was bootstrapped by this release, or has the newest version in force. */
-    private static final String NEW_CLUSTER_COMMAND = "rules.new_cluster";
+    /** Returns the version in force or, from a node that was bootstrapped and is undecided, its release's newest. */
+    private static final String INITIAL_VERSION_COMMAND = "rules.initial";
 
     private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
@@ -63,10 +63,10 @@ public final class RulesNegotiator implements PeriodicService {
         storedVersion = node.getSiteRulesVersion();
         bootstrapUndecided = recordedVersion == RulesVersionFile.BOOTSTRAPPED;
         control.registerCommand(
-                NEW_CLUSTER_COMMAND,
+                INITIAL_VERSION_COMMAND,
                 Scope.NODE,
                 _ -> CompletableFuture.completedFuture(
-                        bootstrapUndecided || node.getSiteRulesVersion() == MAX_RULES_VERSION));
+                        bootstrapUndecided ? MAX_RULES_VERSION : node.getSiteRulesVersion()));
         control.registerCommand(VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(MAX_RULES_VERSION));
         control.registerCommand(
                 ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
@@ -116,9 +116,9 @@ public final class RulesNegotiator implements PeriodicService {
     private void surveyBootstraps(List<Integer> nodeIds) {
         Set<Integer> newNodeIds = new HashSet<>();
         CompletableFuture<?>[] calls = nodeIds.stream()
-                .map(nodeId -> control.callNode(nodeId, SURVEY_INTERVAL, NEW_CLUSTER_COMMAND)
-                        .whenComplete((isNew, failure) -> {
-                            if (Boolean.parseBoolean(isNew)) {
+                .map(nodeId -> control.callNode(nodeId, SURVEY_INTERVAL, INITIAL_VERSION_COMMAND)
+                        .whenComplete((version, failure) -> {
+                            if (failure == null && Integer.parseInt(version) >= MAX_RULES_VERSION) {
                                 newNodeIds.add(nodeId);
                             } else if (hasAnswered(failure)) {
                                 bootstrapUndecided = false;
@@ -133,6 +133,7 @@ public final class RulesNegotiator implements PeriodicService {
         });
     }
 
+    /** Release 0.6.0 refuses {@link #INITIAL_VERSION_COMMAND}, which shows that the cluster is not new. */
     private static boolean hasAnswered(@Nullable Throwable failure) {
         return failure == null
                 || (failure.getCause() instanceof CommandException refusal
@@ -142,7 +143,7 @@ public final class RulesNegotiator implements PeriodicService {
     /** A node on an empty or old disk may not know the version yet, but a majority of a group's size includes one that does. */
     private void recordAnswer(int nodeId, @Nullable Throwable failure) {
         int site = NodeId.getSite(nodeId);
-        if (!hasAnswered(failure) || site == node.getSite()) {
+        if (failure != null || site == node.getSite()) {
             return;
         }
         answeredNodeIds.add(nodeId);

@@ -8,7 +8,6 @@ import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
-import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
@@ -70,9 +69,7 @@ final class MemoryGuard {
     }
 
     private Verdict checkRequest(ShardEngine engine, int accountId, RowPool table, boolean alwaysTakesRow) {
-        // Under earlier rules only a new request evicts old ones, so a refusal would never end.
-        if (!budget.hasRoomForRequest(engine.getMemory(), accountId)
-                && engine.getRulesVersion() >= RequestTable.IDLE_EVICTION_RULES_VERSION) {
+        if (!budget.hasRoomForRequest(engine.getMemory(), accountId)) {
             return Verdict.NODE_AT_LIMIT;
         }
         return alwaysTakesRow || !budget.isSmall(table) ? budget.checkRow(accountId, table, 0) : Verdict.ADMITTED;

@@ -57,7 +57,7 @@ public final class SiteIdentityGuard {
 
     /** Returns the highest incarnation of this site that another site has reported, directly or through a peer. */
     int getReportedIncarnation() {
-        // A site on release 0.5.0 reports the incarnation only in its answers to the rollback check.
+        // A hello has no incarnation until its sender has reference data, but an answer to the rollback check does.
         return node.getRollbackCheckedShardMask() == 0
                 ? reportedIncarnation
                 : Math.max(reportedIncarnation, identity.incarnation());

@@ -191,7 +191,7 @@ final class OriginImporter {
         isDelayedByTimestamp = timestamp > maxTimestamp && maxTimestamp != HybridTimestamp.UNSTAMPED;
         boolean isBacklog = LogProgress.isBacklog(timestamp, newestTimestamp);
         isCatchingUp |= isBacklog;
-        if (timestamp > maxTimestamp || !checkDependencies(batch) || isDelayedRetireVote(batch)) {
+        if (timestamp > maxTimestamp || !checkDependencies(batch)) {
             return false;
         }
         if (isInsideMatch || (isBacklog && index <= requiredIndex)) {
@@ -199,10 +199,6 @@ final class OriginImporter {
         }
         return !(isBacklog && pacer.isBeyondLimit(index, timestamp))
                 && pacer.tryAcquire(timestamp, isCatchingUp, nowNanos);
-    }
-
-    private boolean isDelayedRetireVote(ReceivedBatch batch) {
-        return decodeNextEvent(batch, EventType.SITE_RETIRED) && !RetirementGate.mayImportVote(shard, nextEvent);
     }
 
     /** A malformed event passes here, because the engine rejects it. */

@@ -68,7 +68,6 @@ final class RestrictionBarrier {
         }
     }
 
-    /** The fields read as negative in a batch of an earlier release, which therefore never waits. */
     private boolean isApplied(EventBatchDecoder header) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         if (shard.getEngine().getControlVersion() >= data.getVersion()) {

@@ -108,8 +108,7 @@ final class SiteMembership {
         if (!engine.isRetired(site, incarnation)) {
             if (hasPeerAnswered
                     && (isReplaced || (order.incarnation() == incarnation && order.retired()))
-                    && !ProvisionalRetirements.isProvisional(data, localSite, site)
-                    && RetirementGate.mayFollowOrder(shard)) {
+                    && !ProvisionalRetirements.isProvisional(data, localSite, site)) {
                 proposeCommand(commands.writeRetireSite(site, incarnation));
             }
         } else if (isReplaced && engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF) {
@@ -118,7 +117,7 @@ final class SiteMembership {
     }
 
     private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {
-        if (view.retired() && !engine.isRetired(site, view.incarnation()) && RetirementGate.mayFollowOrder(shard)) {
+        if (view.retired() && !engine.isRetired(site, view.incarnation())) {
             proposeCommand(commands.writeRetireSite(site, view.incarnation()));
         }
     }

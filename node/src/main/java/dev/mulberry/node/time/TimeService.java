@@ -79,13 +79,9 @@ public final class TimeService implements LoopService {
         headerDecoder.wrap(buffer, offset);
         int bodyLength = length - MessageHeaderDecoder.ENCODED_LENGTH;
         int templateId = headerDecoder.templateId();
-        if (templateId == ProbeDecoder.TEMPLATE_ID
-                && bodyLength >= ProbeDecoder.earliestReferenceNanosEncodingOffset()) {
+        if (templateId == ProbeDecoder.TEMPLATE_ID && bodyLength >= ProbeDecoder.BLOCK_LENGTH) {
             answerProbe(source, probeDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
-            // The probes of release 0.5.0 end before the bound.
-            if (bodyLength >= ProbeDecoder.BLOCK_LENGTH) {
-                monitor.recordProbe(Address.getNodeId(source), probeDecoder.earliestReferenceNanos());
-            }
+            monitor.recordProbe(Address.getNodeId(source), probeDecoder.earliestReferenceNanos());
         } else if (templateId == ProbeReplyDecoder.TEMPLATE_ID && bodyLength >= ProbeReplyDecoder.BLOCK_LENGTH) {
             recordReply(source, replyDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder));
         }

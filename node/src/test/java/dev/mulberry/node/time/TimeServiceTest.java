@@ -14,8 +14,6 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.runtime.Transport;
-import dev.mulberry.node.time.codec.MessageHeaderEncoder;
-import dev.mulberry.node.time.codec.ProbeDecoder;
 import dev.mulberry.protocol.Secrets;
 import dev.mulberry.storage.ManualExecutor;
 import java.util.ArrayList;
@@ -111,21 +109,6 @@ class TimeServiceTest {
         assertThat(node.guard.mayStamp()).isTrue();
         deliverMessage(findLastMessage(3, 1));
         assertThat(node.guard.mayStamp()).isFalse();
-    }
-
-    @Test
-    void probeWithoutABoundIsAnswered() {
-        advanceMillis(1);
-        Message probe = findLastMessage(2, 1);
-        int blockLength = ProbeDecoder.earliestReferenceNanosEncodingOffset();
-        UnsafeBuffer bytes = new UnsafeBuffer(
-                Arrays.copyOf(probe.bytes().byteArray(), MessageHeaderEncoder.ENCODED_LENGTH + blockLength));
-        new MessageHeaderEncoder().wrap(bytes, 0).blockLength(blockLength).version(1);
-        sentMessages.clear();
-
-        deliverMessage(new Message(0, probe.source(), probe.destination(), bytes));
-
-        assertThat(sentMessages).extracting(Message::destination).containsExactly(probe.source());
     }
 
     @Test

@@ -7,23 +7,23 @@ import dev.mulberry.server.loop.LoopCounts;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first message in each direction of a peer connection. The side that connects sends first.
  *
+ * @param version {@link #SAME_SITE_VERSION} or {@link #CROSS_SITE_VERSION}
  * @param sourceEndpoint the sender's loop
  * @param destinationEndpoint the receiver's loop; both endpoints carry the bulk flag on a bulk connection
  * @param loopCounts the sender's
- * @param sender null if one of the two nodes runs release 0.5.0 or earlier
  */
 record PeerHello(
+        int version,
         int siteCount,
         int shardCount,
         int sourceEndpoint,
         int destinationEndpoint,
         LoopCounts loopCounts,
-        @Nullable Sender sender) {
+        Sender sender) {
     /** What the sender of a hello does with the connection. */
     enum Purpose {
         CONNECT,
@@ -40,30 +40,27 @@ record PeerHello(
      */
     record Sender(Purpose purpose, long processId, PeerIdentity identity) {}
 
+    /** Covers all that the nodes of one site send each other, including log entries and snapshots. */
+    static final int SAME_SITE_VERSION = 5;
+
+    /** Covers this message, {@link PeerFrames} and the messages between sites. Release 0.6.0 has the same one. */
+    static final int CROSS_SITE_VERSION = 4;
+
     static final int BASE_BYTES = 14;
     private static final int SENDER_BYTES = 3 + 2 * Integer.BYTES + 2 * Long.BYTES;
     private static final List<Purpose> PURPOSES = List.of(Purpose.values());
 
     private static final int MAGIC = 0x4D425052;
 
-    /** Covers this message, {@link PeerFrames} and the snapshots that the nodes of a site send each other. */
-    private static final int VERSION = 4;
-
-    /** Used with another site that has not been upgraded. */
-    private static final int VERSION_WITHOUT_IDENTITY = 1;
-
     ByteBuf encode(ByteBuf output) {
         output.writeInt(MAGIC)
-                .writeShortLE(sender != null ? VERSION : VERSION_WITHOUT_IDENTITY)
+                .writeShortLE(version)
                 .writeByte(siteCount)
                 .writeByte(shardCount)
                 .writeShortLE(sourceEndpoint)
                 .writeShortLE(destinationEndpoint)
                 .writeByte(loopCounts.shardLoopCount())
                 .writeByte(loopCounts.gatewayLoopCount());
-        if (sender == null) {
-            return output;
-        }
         PeerIdentity identity = sender.identity;
         output.writeByte(PURPOSES.indexOf(sender.purpose))
                 .writeLongLE(sender.processId)
@@ -77,32 +74,33 @@ record PeerHello(
 
     /** Returns the generation of the sender, which is {@code nodeId}, or 0 if it is of another site. */
     long getGeneration(int nodeId) {
-        return sender == null ? 0 : sender.identity.generations().getGeneration(nodeId);
+        return sender.identity.generations().getGeneration(nodeId);
+    }
+
+    /** Returns the version of the hello that {@code input} starts with. Every release sends {@link #BASE_BYTES} at least. */
+    static int peekVersion(ByteBuf input) throws ProtocolException {
+        if (input.getInt(input.readerIndex()) != MAGIC) {
+            throw new ProtocolException("the first message is not a peer hello");
+        }
+        return input.getUnsignedShortLE(input.readerIndex() + Integer.BYTES);
     }
 
     /** Returns whether {@code input} has enough bytes for {@link #decode}. */
     static boolean isReadable(ByteBuf input) {
-        return input.isReadable(BASE_BYTES)
-                && (input.getUnsignedShortLE(input.readerIndex() + Integer.BYTES) != VERSION
-                        || GenerationTableCodec.isReadable(input, BASE_BYTES + SENDER_BYTES));
+        return GenerationTableCodec.isReadable(input, BASE_BYTES + SENDER_BYTES);
     }
 
     static PeerHello decode(ByteBuf input) throws ProtocolException {
-        if (input.readInt() != MAGIC) {
-            throw new ProtocolException("the first message is not a peer hello");
-        }
-        int version = input.readUnsignedShortLE();
-        if (version != VERSION && version != VERSION_WITHOUT_IDENTITY) {
-            throw new ProtocolException("the peer uses transport version " + version + ", not " + VERSION
-                    + ", so it runs another release. Upgrade all nodes of a site together");
-        }
+        int version = peekVersion(input);
+        input.skipBytes(Integer.BYTES + Short.BYTES);
         PeerHello hello = new PeerHello(
+                version,
                 input.readUnsignedByte(),
                 input.readUnsignedByte(),
                 input.readUnsignedShortLE(),
                 input.readUnsignedShortLE(),
                 new LoopCounts(input.readUnsignedByte(), input.readUnsignedByte()),
-                version == VERSION ? decodeSender(input) : null);
+                decodeSender(input));
         if (!Address.isValidEndpoint(hello.sourceEndpoint)
                 || !Address.isValidEndpoint(hello.destinationEndpoint)
                 || hello.loopCounts.shardLoopCount() == 0

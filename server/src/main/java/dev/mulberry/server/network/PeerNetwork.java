@@ -51,7 +51,7 @@ public final class PeerNetwork {
     private static final Duration DUPLICATE_REPORT_DURATION = Duration.ofSeconds(60);
 
     /** Covers several attempts of a {@link PeerLink}. */
-    private static final Duration EXPIRY_REPORT_DURATION = Duration.ofSeconds(5);
+    private static final Duration RETRY_REPORT_DURATION = Duration.ofSeconds(5);
 
     private final long processId = new SecureRandom().nextLong();
     private final DuplicateDetector duplicates = new DuplicateDetector(this::probeAddress);
@@ -129,21 +129,42 @@ public final class PeerNetwork {
     }
 
     private void sendHello(Channel channel, int source, int destination, PeerHello.Purpose purpose) {
-        boolean hasIdentity = Address.getSite(source) == Address.getSite(destination)
-                || NodeTls.PEER_PROTOCOL.equals(
-                        channel.pipeline().get(SslHandler.class).applicationProtocol());
+        int nodeId = Address.getNodeId(destination);
         Topology topology = getTopology();
         PeerHello hello = new PeerHello(
+                getHelloVersion(nodeId),
                 topology.getSiteCount(),
                 topology.getShardCount(),
                 Address.getEndpoint(source),
                 Address.getEndpoint(destination),
                 loops.getLoopCounts(),
-                hasIdentity
-                        ? new PeerHello.Sender(
-                                purpose, processId, admission.createIdentity(Address.getNodeId(destination)))
-                        : null);
+                new PeerHello.Sender(purpose, processId, admission.createIdentity(nodeId)));
         var _ = channel.writeAndFlush(hello.encode(channel.alloc().buffer()), channel.voidPromise());
+    }
+
+    private int getHelloVersion(int nodeId) {
+        return isOwnSite(nodeId) ? PeerHello.SAME_SITE_VERSION : PeerHello.CROSS_SITE_VERSION;
+    }
+
+    /** Returns whether {@code input} has a whole hello. Another version has another length, and is refused at once. */
+    private boolean hasHello(int nodeId, ByteBuf input) throws ProtocolException {
+        if (!input.isReadable(PeerHello.BASE_BYTES)) {
+            return false;
+        }
+        int version = PeerHello.peekVersion(input);
+        if (version == getHelloVersion(nodeId)) {
+            return PeerHello.isReadable(input);
+        }
+        String problem = "it refuses " + NodeId.formatName(nodeId) + ", whose release uses transport version " + version
+                + ", not " + getHelloVersion(nodeId) + ". "
+                + (isOwnSite(nodeId)
+                        ? "Upgrade all nodes of a site together."
+                        : version < getHelloVersion(nodeId)
+                                ? "Upgrade site " + NodeId.formatSiteName(NodeId.getSite(nodeId))
+                                        + " to 0.6.0 or later."
+                                : "Upgrade this site.");
+        admission.getRefusedPeers().recordRefusal(problem, RETRY_REPORT_DURATION);
+        throw new ProtocolException(problem);
     }
 
     private PeerHello readHello(ByteBuf input) throws ProtocolException {
@@ -190,16 +211,6 @@ public final class PeerNetwork {
         return NodeId.getSite(nodeId) == NodeId.getSite(loops.getNodeId());
     }
 
-    private boolean admitPeer(int nodeId, PeerHello hello) throws IOException {
-        PeerHello.Sender sender = hello.sender();
-        if (sender == null && isOwnSite(nodeId)) {
-            throw new ProtocolException(
-                    NodeId.formatName(nodeId)
-                            + " runs release 0.1.0, which cannot apply this release's log entries; upgrade all nodes of the site together");
-        }
-        return sender == null || admission.admitPeer(nodeId, sender.identity());
-    }
-
     /** A peer that restarted with fewer loops may be asked for one that is gone. Its hello corrects the caller. */
     private static void requireLoop(LoopCounts loopCounts, int address) throws ProtocolException {
         if (loopCounts.getLoopNumber(address) != Address.getIndex(address)) {
@@ -217,14 +228,14 @@ public final class PeerNetwork {
 
         @Override
         void onInput(Channel channel, ByteBuf input) throws IOException {
-            if (hasReadHello || !PeerHello.isReadable(input)) {
+            int nodeId = authenticatePeer(channel);
+            if (hasReadHello || !hasHello(nodeId, input)) {
                 return;
             }
             hasReadHello = true;
             PeerHello hello = readHello(input);
-            int nodeId = authenticatePeer(channel);
             PeerHello.Sender sender = hello.sender();
-            if (sender == null || !isOwnSite(nodeId)) {
+            if (!isOwnSite(nodeId)) {
                 acceptHello(channel, nodeId, hello);
             } else if (sender.purpose() == PeerHello.Purpose.PROBE) {
                 answerAndClose(channel, nodeId, PeerHello.Purpose.PROBE);
@@ -271,7 +282,7 @@ public final class PeerNetwork {
         private void acceptHello(Channel channel, int nodeId, PeerHello hello) throws IOException {
             int remoteAddress = Address.ofEndpoint(nodeId, hello.sourceEndpoint());
             int localAddress = Address.ofEndpoint(loops.getNodeId(), hello.destinationEndpoint());
-            boolean isAdmitted = admitPeer(nodeId, hello);
+            boolean isAdmitted = admission.admitPeer(nodeId, hello.sender().identity());
             sendHello(channel, localAddress, remoteAddress, PeerHello.Purpose.CONNECT);
             if (!isAdmitted) {
                 // This is routine while a new node adopts its identity, and the guard reports real conflicts.
@@ -316,11 +327,8 @@ public final class PeerNetwork {
 
         @Override
         void onInput(Channel channel, ByteBuf input) throws IOException {
-            if (PeerHello.isReadable(input)) {
-                PeerHello.Sender sender = readHello(input).sender();
-                if (sender != null) {
-                    listenerId.complete(sender.processId());
-                }
+            if (hasHello(nodeId, input)) {
+                listenerId.complete(readHello(input).sender().processId());
                 var _ = channel.close();
             }
         }
@@ -355,19 +363,17 @@ public final class PeerNetwork {
 
         @Override
         void onInput(Channel channel, ByteBuf input) throws IOException {
-            if (!PeerHello.isReadable(input)) {
+            if (!hasHello(Address.getNodeId(remoteAddress), input)) {
                 return;
             }
             PeerHello hello = readHello(input);
             PeerHello.Sender sender = hello.sender();
-            if (sender != null) {
-                if (sender.purpose() == PeerHello.Purpose.REFUSE_DUPLICATE) {
-                    duplicateReporterId = Address.getNodeId(remoteAddress);
-                    throw new ProtocolException("another process answers at this node's address");
-                }
-                duplicates.recordListener(Address.getNodeId(remoteAddress), sender.processId());
+            if (sender.purpose() == PeerHello.Purpose.REFUSE_DUPLICATE) {
+                duplicateReporterId = Address.getNodeId(remoteAddress);
+                throw new ProtocolException("another process answers at this node's address");
             }
-            if (!admitPeer(Address.getNodeId(remoteAddress), hello)) {
+            duplicates.recordListener(Address.getNodeId(remoteAddress), sender.processId());
+            if (!admission.admitPeer(Address.getNodeId(remoteAddress), sender.identity())) {
                 throw new ProtocolException(
                         "the site identities of the two data directories differ or are not known yet, or one of the processes is refused");
             }
@@ -392,7 +398,7 @@ public final class PeerNetwork {
                         .recordRefusal(
                                 "it cannot connect to " + NodeId.formatName(Address.getNodeId(remoteAddress))
                                         + ", which is running with an expired certificate. Run `mulberry init`, install the renewed certificate, and restart that node.",
-                                EXPIRY_REPORT_DURATION);
+                                RETRY_REPORT_DURATION);
             }
             transport.getThread().execute(() -> link.onConnectFailed(cause));
         }

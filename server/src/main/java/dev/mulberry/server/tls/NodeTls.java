@@ -25,8 +25,8 @@ public record NodeTls(
         SslContext outboundPeerContext,
         Instant certificateExpiry,
         String keyHash) {
-    /** The ALPN name by which two nodes agree on a hello with their identities. Releases up to 0.5.0 negotiate none. */
-    public static final String PEER_PROTOCOL = "mulberry-peer/4";
+    /** Without this ALPN name, a node of release 0.6.0 omits its identity from a hello to another site. */
+    private static final String PEER_PROTOCOL = "mulberry-peer/4";
 
     private static final ApplicationProtocolConfig PEER_PROTOCOLS = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,

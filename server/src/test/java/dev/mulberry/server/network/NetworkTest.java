@@ -1,6 +1,7 @@
 package dev.mulberry.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.mulberry.node.identity.GenerationTable;
 import dev.mulberry.node.identity.PeerIdentity;
@@ -14,6 +15,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.network.RecordingNode.Message;
 import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.server.tls.ClusterCredentials;
 import dev.mulberry.transport.RevokedKeysFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -37,6 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class NetworkTest {
@@ -160,6 +164,30 @@ class NetworkTest {
         assertThat(a3.messages).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "a2, 4, Upgrade all nodes of a site together",
+        "b1, 1, Upgrade site b to 0.6.0 or later",
+        "b1, 5, Upgrade this site"
+    })
+    void refusesAnotherReleaseAndNamesTheUpgradeStep(
+            String peerName, int version, String expectedStep, @TempDir Path directory) throws Exception {
+        ClusterConfiguration threeSites = ClusterConfiguration.read(
+                TestClusters.writeClusterFile(directory, "a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"));
+        ClusterCredentials.createMissingFiles(threeSites);
+        RecordingNode a1 =
+                new RecordingNode(threeSites, "a1", new LoopCounts(1, 1), SiteIdentity.UNRECORDED, peerAddresses);
+        nodes.add(a1);
+
+        Socket socket = connect(a1.peerAddress, createIdentity(threeSites, peerName), threeSites);
+
+        assertThat(countAnswerBytes(socket, version)).isZero();
+        assertThat(a1.admission.getRefusedPeers().listProblems())
+                .singleElement(STRING)
+                .contains("it refuses " + peerName, expectedStep);
+        assertThat(a1.messages).isEmpty();
+    }
+
     @Test
     void attributesMessagesToTheNodeThatTheCertificateNames() throws Exception {
         RecordingNode a1 = startNode("a1", 1);
@@ -211,7 +239,7 @@ class NetworkTest {
     void closesAConnectionOnWhichNothingArrives() throws Exception {
         RecordingNode a1 = startNode("a1", 1);
         try (Socket socket = connect(a1.peerAddress, createIdentity(cluster, "a2"))) {
-            socket.getOutputStream().write(encodeHelloAndMessage());
+            socket.getOutputStream().write(encodeHelloAndMessage(PeerHello.SAME_SITE_VERSION));
 
             assertThat(a1.disconnectedNodeIds.take()).isEqualTo(2);
             assertThat(socket.getInputStream().readAllBytes())
@@ -293,17 +321,24 @@ class NetworkTest {
     }
 
     private static Socket connect(InetSocketAddress address, SslContextBuilder identity) throws IOException {
+        return connect(address, identity, cluster);
+    }
+
+    private static Socket connect(
+            InetSocketAddress address, SslContextBuilder identity, ClusterConfiguration trustedCluster)
+            throws IOException {
         JdkSslContext context = (JdkSslContext) identity.sslProvider(SslProvider.JDK)
-                .trustManager(cluster.getAuthorityCertificateFile().toFile())
+                .trustManager(trustedCluster.getAuthorityCertificateFile().toFile())
                 .build();
         Socket socket = context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort());
         socket.setTcpNoDelay(true);
         return socket;
     }
 
-    private static byte[] encodeHelloAndMessage() {
+    private static byte[] encodeHelloAndMessage(int version) {
         int endpoint = Address.getEndpoint(A1_CONTROL);
         ByteBuf bytes = new PeerHello(
+                        version,
                         1,
                         64,
                         endpoint,
@@ -322,8 +357,12 @@ class NetworkTest {
 
     /** Behaves as a valid peer on {@code socket}, and returns how much of a hello comes back. */
     private static int countAnswerBytes(Socket socket) {
+        return countAnswerBytes(socket, PeerHello.SAME_SITE_VERSION);
+    }
+
+    private static int countAnswerBytes(Socket socket, int version) {
         try (socket) {
-            socket.getOutputStream().write(encodeHelloAndMessage());
+            socket.getOutputStream().write(encodeHelloAndMessage(version));
             return socket.getInputStream().readNBytes(PeerHello.BASE_BYTES).length;
         } catch (IOException _) {
             return 0;

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 class PeerFormatTest {
     private static final int FUZZ_CASE_COUNT = 20_000;
     private static final PeerHello HELLO = new PeerHello(
+            PeerHello.CROSS_SITE_VERSION,
             3,
             64,
             1,
@@ -93,20 +94,10 @@ class PeerFormatTest {
     }
 
     @Test
-    void helloBetweenSitesIsThatOfVersion1() throws ProtocolException {
-        PeerHello hello = new PeerHello(3, 64, 1, 2, new LoopCounts(4, 2), null);
-        ByteBuf bytes = hello.encode(Unpooled.buffer());
-
-        assertThat(ByteBufUtil.hexDump(bytes)).isEqualTo("4d42505201000340010002000402");
-        assertThat(PeerHello.decode(bytes)).isEqualTo(hello);
-    }
-
-    @Test
-    void rejectsANodeOfTheSameSiteThatCannotReadThisReleasesSnapshots() {
-        ByteBuf bytes = HELLO.encode(Unpooled.buffer()).setShortLE(Integer.BYTES, 2);
-
-        assertThat(PeerHello.isReadable(bytes)).isTrue();
-        assertThatThrownBy(() -> PeerHello.decode(bytes)).hasMessageContaining("Upgrade all nodes of a site together");
+    void helloBetweenSitesIsThatOfThePreviousRelease() {
+        assertThat(ByteBufUtil.hexDump(HELLO.encode(Unpooled.buffer())))
+                .isEqualTo("4d4250520400034001000200040201090000000000000001000000070000000000000003"
+                        + "0200000001010500000000000000010008000000000000000400000000000000");
     }
 
     @Test

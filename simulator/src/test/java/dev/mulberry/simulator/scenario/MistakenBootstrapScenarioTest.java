@@ -10,6 +10,7 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An operator bootstraps a replaced disk while one node of the cluster still runs an earlier release. */
@@ -33,6 +34,24 @@ class MistakenBootstrapScenarioTest extends Scenario {
         oldRelease.heal();
         runForMillis(3000);
         assertRulesVersion(EntryWriter.MAX_RULES_VERSION);
+    }
+
+    /** A node of the previous release has its own newest version in force, which does not make the cluster new. */
+    @Test
+    void bootstrapOfAWholeSiteStartsNoNewRules() {
+        simulation = new Simulation(ClusterSettings.DEFAULT, 1, null);
+        Stream.of("b", "c")
+                .flatMap(site -> simulation.getNodes(site).stream())
+                .forEach(node -> node.getDisk().setContents(RulesVersionFile.PATH, new byte[0]));
+        dropMessages(Links.around("c3")
+                .and(message -> message.bytes()
+                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
+                        .contains(RulesNegotiator.VERSION_COMMAND)));
+
+        startCluster(simulation);
+        runForMillis(3000);
+
+        assertRulesVersion(EntryWriter.MIN_RULES_VERSION);
     }
 
     private void assertRulesVersion(int expectedVersion) {

@@ -1,21 +1,16 @@
 package dev.mulberry.simulator.scenario;
 
+import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.Queries;
-import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.engine.event.EventType;
-import dev.mulberry.node.control.ControlLoop;
-import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.reference.ProvisionalRetirements;
-import dev.mulberry.node.reference.SiteState;
-import dev.mulberry.node.runtime.Address;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
@@ -26,35 +21,21 @@ import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Site c is retired while one site seems to run release 0.5.0, whose rules version 4 can sell an inherited increase twice. */
+/** Site c is retired while one site seems to run the previous release. */
 class MixedReleaseRetirementScenarioTest extends Scenario {
     private static final int SITE_A = 0;
     private static final int SITE_C = 2;
-    private static final int RELEASED_RULES_VERSION = 4;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orderOfAnOlderSurvivorWaitsForItsUpgrade(boolean restartsUpgradedSite) throws IOException {
-        Fault oldRelease = startUpgradeExceptAt("b");
+    @Test
+    void retirementUnderThePreviousRulesSellsAnIncreaseOnce() throws IOException {
+        startUpgradeExceptAt("b");
         loseSiteCAfterItSoldAnIncrease();
 
-        retireSiteCWithoutConsent("b");
-        if (restartsUpgradedSite) {
-            cyclePower("a");
-        }
-        runForMillis(5000);
-
-        assertThat(listEvents("b", EventType.SITE_RETIRED)).hasSize(1);
-        assertThat(listEvents("a", EventType.SITE_RETIRED)).isEmpty();
-        assertThat(listProblems()).anyMatch(problem -> problem.contains("Upgrade and start every node"));
-
-        cyclePower("b");
-        oldRelease.heal();
+        runCommand("a", "site.retire", "c");
         runForMillis(8000);
 
+        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MIN_RULES_VERSION);
         assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
         assertThat(buy(connectTrader("a"), 1000)).isEqualTo(60);
     }
@@ -95,7 +76,7 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
                 .isTrue();
         assertThat(simulation.getLiveNodes())
                 .extracting(node -> node.getNode().getContext().getSiteRulesVersion())
-                .containsOnly(RELEASED_RULES_VERSION);
+                .containsOnly(MIN_RULES_VERSION);
 
         destroySite("a");
         oldRelease.heal();
@@ -110,7 +91,7 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
         startCluster();
         postOffer(connectDealer("a"), 300);
         destroySite("c");
-        retireSiteCWithoutConsent("a");
+        runCommand("a", "site.retire", "c");
         runForMillis(2000);
         Fault lostAnswers = dropMessages(Links.around("a3 c1 c2 c3")
                 .and(message -> message.bytes()
@@ -148,7 +129,7 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
     private Fault startUpgradeExceptAt(String site) throws IOException {
         simulation = new Simulation(ClusterSettings.DEFAULT, 1, null);
         for (SimulatedNode node : simulation.getLiveNodes()) {
-            RulesVersionFile.writeVersion(node.getDisk(), RELEASED_RULES_VERSION);
+            RulesVersionFile.writeVersion(node.getDisk(), MIN_RULES_VERSION);
         }
         Fault oldRelease = dropMessages(Links.around(site)
                 .and(message -> message.bytes()
@@ -156,21 +137,5 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
                         .contains(RulesNegotiator.VERSION_COMMAND)));
         startCluster(simulation);
         return oldRelease;
-    }
-
-    /** Does what release 0.5.0 does: logs the order in the control group and in the shard, under any rules version. */
-    private void retireSiteCWithoutConsent(String site) {
-        ControlLoop control = simulation.getNodes(site).stream()
-                .map(node -> (ControlLoop) node.getNode().getLoop(Address.ofControl(node.getId())))
-                .filter(loop -> loop.getControlReplica().isLeader())
-                .findFirst()
-                .orElseThrow();
-        simulation.awaitResult(control.commitEdit(Scope.SITE_LEADER, 0, changes -> {
-            changes.setSiteState(SITE_C, new SiteState(0, true));
-            return "retired site c";
-        }));
-        CommandWriter commands = new CommandWriter();
-        int length = commands.writeRetireSite(SITE_C, 0);
-        awaitLeader(site).getShard(0).propose(commands.getBuffer(), 0, length);
     }
 }

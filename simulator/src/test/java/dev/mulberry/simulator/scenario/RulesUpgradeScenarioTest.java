@@ -4,21 +4,15 @@ import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
-import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
-import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RulesUpgradeScenarioTest extends Scenario {
     @Test
@@ -47,14 +41,8 @@ class RulesUpgradeScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("closes are counted as release 0.5.0 counts them until every site is upgraded")
-    void closeOnBothSidesRunsOnceBeforeEverySiteIsUpgraded() throws IOException {
-        simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4), 1, null);
-        for (SimulatedNode node : simulation.getLiveNodes()) {
-            RulesVersionFile.writeVersion(node.getDisk(), 4);
-        }
-        Fault oldRelease = dropVersionCallsOf("c4");
-        startCluster(simulation);
+    void closeOnBothSidesRunsOnceBeforeEverySiteIsUpgraded() {
+        Fault oldRelease = startUpgradeExceptOn("c4");
         Fault cut = dropMessages(Links.around("b"));
         for (String site : List.of("a", "b")) {
             runCommand(site, "close", "cancel-postings");
@@ -94,22 +82,6 @@ class RulesUpgradeScenarioTest extends Scenario {
         runForMillis(2_500);
 
         assertRulesVersion(MAX_RULES_VERSION, "a", "b");
-    }
-
-    /** A survivor's node that is down answers no survey either. */
-    @ParameterizedTest
-    @ValueSource(strings = {"c1", "b3"})
-    void upgradedSurvivorsRetireASiteUnderTheNewRules(String silentNodeName) {
-        startUpgradeExceptOn(silentNodeName);
-        destroySite("c");
-        var _ = simulation.getOperator("a").retireSite("c");
-
-        for (String site : List.of("b", "a")) {
-            simulation.runUntil(
-                    "site " + site + " votes",
-                    () -> !listEvents(site, EventType.SITE_RETIRED).isEmpty());
-            assertRulesVersion(MAX_RULES_VERSION, site);
-        }
     }
 
     @Test

@@ -3,20 +3,15 @@ package dev.mulberry.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site c sells an increase that site a forwarded, and is retired before any survivor learns of that. */
-class Rules4RetirementTest extends ThreeSiteFixture {
-    @Test
-    void upgradedSurvivorsSellAnIncreaseOnce() {
-        assertThat(sellBeforeAndAfterRetirement()).isEqualTo(1000);
-    }
-
-    @Test
-    @ExpectedToFail("two survivors that run release 0.5.0 close a log under rules version 4")
-    void olderSurvivorsSellAnIncreaseOnce() {
-        List.of(a, b, c).forEach(site -> site.rulesVersion = 4);
+class ForwardedIncreaseRetirementTest extends ThreeSiteFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {EntryWriter.MIN_RULES_VERSION, EntryWriter.MAX_RULES_VERSION})
+    void survivorsSellAnIncreaseOnce(int rulesVersion) {
+        List.of(a, b, c).forEach(site -> site.rulesVersion = rulesVersion);
 
         assertThat(sellBeforeAndAfterRetirement()).isEqualTo(1000);
     }
