@@ -210,7 +210,7 @@
     <field name="senderId" id="6" type="int64" sinceVersion="6"/>
   </sbe:message>
 
-  <!-- Withdraws what was accepted before the operator gave a close or a disable. Needs rules version 5. -->
+  <!-- Withdraws what was accepted before the operator gave a close or a disable that has no id. Needs rules version 5. -->
   <sbe:message name="OperatorCutoffCommand" id="33" sinceVersion="5">
     <field name="controlVersion" id="1" type="int64" description="The first version that includes the change"/>
     <field name="wallNanos" id="2" type="int64"/>
@@ -218,5 +218,13 @@
     <field name="cancelPostings" id="4" type="flag"/>
     <field name="operatorSite" id="5" type="uint8" description="The site that committed the change"/>
     <field name="sequence" id="6" type="int32" description="The change's position in the log of operatorSite"/>
+  </sbe:message>
+
+  <!-- A close or a disable that has an id. It takes effect when it is applied. -->
+  <sbe:message name="OperatorWithdrawalCommand" id="34" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64" description="The first version that includes the change"/>
+    <field name="withdrawalId" id="2" type="int64" description="Negative"/>
+    <field name="accountId" id="3" type="int32" description="2147483647 for a close"/>
+    <field name="cancelPostings" id="4" type="flag"/>
   </sbe:message>
 </sbe:messageSchema>

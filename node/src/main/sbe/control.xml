@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.control.codec" id="8"
-                   version="3" byteOrder="littleEndian"
+                   version="4" byteOrder="littleEndian"
                    description="Changes to reference data, their exchange, and operator commands between nodes">
   <types>
     <composite name="messageHeader">
@@ -21,6 +21,8 @@
       <type name="length" primitiveType="uint32" maxValue="1048576"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <type name="withdrawalId" primitiveType="int64" presence="optional" nullValue="0"
+          description="Negative, and equal for the copies of one close or disable; 0 if it has a number instead"/>
     <enum name="RestrictionKind" encodingType="uint8">
       <validValue name="VENUE_HALT">0</validValue>
       <validValue name="INSTRUMENT_HALT">1</validValue>
@@ -64,6 +66,8 @@
     <field name="subjectId" id="2" type="int32"/>
     <field name="disableNumber" id="3" type="int32" sinceVersion="3" description="Equal for repeats of one disable; 0 if unnumbered"/>
     <field name="seenDisableCount" id="4" type="int32" sinceVersion="3" description="How many disables of the account the author had applied"/>
+    <field name="withdrawalId" id="5" type="withdrawalId" sinceVersion="4" description="Of the disable, or of the close that follows this halt"/>
+    <data name="idText" id="6" type="varText" sinceVersion="4" description="The operator's id, for the list of changes"/>
   </sbe:message>
 
   <sbe:message name="RemoveRestriction" id="6" description="Reverses one AddRestriction">
@@ -103,6 +107,8 @@
     <field name="cancelPostings" id="1" type="uint8"/>
     <field name="closeNumber" id="2" type="int32" sinceVersion="3" description="Equal for repeats of one close; 0 if unnumbered"/>
     <field name="seenCloseCount" id="3" type="int32" sinceVersion="3" description="How many numbered closes the author had applied"/>
+    <field name="withdrawalId" id="4" type="withdrawalId" sinceVersion="4"/>
+    <data name="idText" id="5" type="varText" sinceVersion="4" description="The operator's id, for the list of changes"/>
   </sbe:message>
 
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->

@@ -209,10 +209,13 @@ final class AccountsCommand {
     }
 
     @Command(name = "disable", description = "Cancel everything that an account has, and refuse its further requests.")
-    static final class DisableCommand extends AccountChangeCommand {
+    static final class DisableCommand extends WithdrawalCommand {
+        @Parameters(paramLabel = "ACCOUNT", description = "The account to disable.")
+        private String name = "";
+
         @Override
-        CompletableFuture<String> sendChange(Session session) {
-            return new Administration(session).disableAccount(name);
+        CompletableFuture<String> sendWithdrawal(Administration administration, String id) {
+            return administration.disableAccount(name, id);
         }
     }
 

@@ -14,6 +14,11 @@ abstract class ChangeCommand extends SessionCommand {
     /** Returns a future for one line of JSON per command sent. */
     abstract CompletableFuture<String> sendChange(Session session) throws IOException;
 
+    /** Tells the operator how to put the change in force at {@code pendingSites}. */
+    String describeRemedy(List<String> pendingSites) {
+        return "A halt can be repeated with --site " + String.join(" and with --site ", pendingSites);
+    }
+
     @Override
     int runSession(Session session) throws IOException {
         List<String> pendingNodes = List.of();
@@ -30,8 +35,8 @@ abstract class ChangeCommand extends SessionCommand {
         }
         if (!pendingSites.isEmpty()) {
             throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
-                    + " may be trading without it. A halt or a disable can be repeated there with --site. A site"
-                    + " without a control leader halts itself within " + ControlLease.DURATION.toSeconds() + " s");
+                    + " may be trading without it. A site without a control leader halts itself within "
+                    + ControlLease.DURATION.toSeconds() + " s. " + describeRemedy(pendingSites));
         }
         return ExitCode.OK;
     }

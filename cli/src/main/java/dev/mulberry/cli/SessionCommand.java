@@ -38,6 +38,10 @@ abstract class SessionCommand implements Callable<Integer> {
         return connection.openSession(client, cluster);
     }
 
+    final CommandSpec getSpec() {
+        return spec;
+    }
+
     final ConnectionOptions getConnection() {
         return connection;
     }

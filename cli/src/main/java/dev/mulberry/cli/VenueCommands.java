@@ -43,13 +43,13 @@ final class VenueCommands {
     }
 
     @Command(name = "close", description = "End the trading day: halt the venue and expire DAY orders at all sites.")
-    static final class CloseCommand extends ChangeCommand {
+    static final class CloseCommand extends WithdrawalCommand {
         @Option(names = "--cancel-postings", description = "Cancel all postings too.")
         private boolean cancelPostings;
 
         @Override
-        CompletableFuture<String> sendChange(Session session) {
-            return new Administration(session).closeVenue(cancelPostings);
+        CompletableFuture<String> sendWithdrawal(Administration administration, String id) {
+            return administration.closeVenue(cancelPostings, id);
         }
     }
 

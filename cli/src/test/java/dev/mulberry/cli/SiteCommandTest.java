@@ -122,6 +122,41 @@ class SiteCommandTest {
         assertThat(cluster.getFailures()).isEmpty();
     }
 
+    @Test
+    void closeAndDisablePrintTheCommandForAPartitionedSiteAndRunOnce() {
+        Session dealer = openSession(2, "dealer", secret);
+        Session trader = openSession(0, "trader", secret);
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+
+        String[] close = findCommandForSiteC("close", "--cancel-postings");
+        String[] disable = findCommandForSiteC("accounts", "disable", "dealer", "--site", "b", "--id", "case-17");
+        assertThat(String.join(" ", close)).matches("close --cancel-postings --site c --id [0-9a-f]{16}");
+        assertThat(String.join(" ", disable)).isEqualTo("accounts disable dealer --site c --id case-17");
+        runCommand(1, close);
+        runCommand(1, disable);
+        for (String site : List.of("a", "c")) {
+            runCommand(1, "resume", "--all", "--site", site);
+            runCommand(1, "accounts", "enable", "dealer", "--site", site);
+        }
+        RequestHandle posting = dealer.submit(Post.offer(dealer.nextRequestId(), instrument, PRICE, 9_000));
+        posting.getOutcome().join();
+        cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        posting.getConfirmation().join();
+
+        assertThat(waitForFill(trader).getOutcome().join().getFilledQuantity()).isOne();
+        assertThat(runCommand(1, close)).contains("has already ended");
+        assertThat(runCommand(0, "changes")).contains("id case-17", "cancel postings, id " + close[close.length - 1]);
+        assertThat(runCommand(1, "close", "--id", "")).contains("id must not be empty");
+    }
+
+    /** Runs a command that cannot reach site c. Returns the one that it prints, less what {@link #runCommand} adds. */
+    private String[] findCommandForSiteC(String... arguments) {
+        String command = runCommand(1, arguments).lines().toList().getLast();
+        String configOption = " --config " + cluster.getConfigurationFile();
+        assertThat(command).startsWith("  mulberry ").contains(configOption);
+        return command.replace("  mulberry ", "").replace(configOption, "").split(" ", -1);
+    }
+
     private void replaceNodesOfSiteC() throws InterruptedException {
         List<String> nodeNames = IntStream.rangeClosed(1, NODES_PER_SITE)
                 .mapToObj(number -> "c" + number)

@@ -3,6 +3,8 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.protocol.Prices;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,11 @@ public final class Administration {
 
     public Administration(Session operatorSession) {
         this.session = operatorSession;
+    }
+
+    /** Returns a random id for a close or a disable. */
+    public static String generateId() {
+        return HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     }
 
     /** Creates those of {@code symbols} that do not exist yet, in order, and spreads them over the shards. */
@@ -85,7 +92,12 @@ public final class Administration {
 
     /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is cut off. */
     public CompletableFuture<String> disableAccount(String account) {
-        return session.runOperatorCommand("accounts.disable", account);
+        return disableAccount(account, generateId());
+    }
+
+    /** Like {@link #disableAccount(String)}, with an {@code id} as in {@link #closeVenue(boolean, String)}. */
+    public CompletableFuture<String> disableAccount(String account, String id) {
+        return session.runOperatorCommand("accounts.disable", account, requireId(id));
     }
 
     public CompletableFuture<String> enableAccount(String account) {
@@ -99,7 +111,17 @@ public final class Administration {
 
     /** Halts the venue and expires every waiting order. {@link #resumeTrading} of the empty symbol opens it again. */
     public CompletableFuture<String> closeVenue(boolean cancelPostings) {
-        return session.runOperatorCommand("close", cancelPostings ? "cancel-postings" : "");
+        return closeVenue(cancelPostings, generateId());
+    }
+
+    /**
+     * Like {@link #closeVenue(boolean)}. Closes with equal arguments run once, even on both sides of a partition, and a
+     * site that has resumed since refuses them.
+     *
+     * @param id 1 to 64 ASCII letters, digits and the characters {@code ._:-}, starting with a letter or digit
+     */
+    public CompletableFuture<String> closeVenue(boolean cancelPostings, String id) {
+        return session.runOperatorCommand("close", cancelPostings ? "cancel-postings" : "", requireId(id));
     }
 
     public CompletableFuture<String> resumeTrading(String symbol) {
@@ -114,6 +136,14 @@ public final class Administration {
                     earlier -> session.runOperatorCommand(command, batch).thenApply(json -> earlier + json + "\n"));
         }
         return results;
+    }
+
+    /** A site replaces an empty id with a random one, so two sites would run the command twice. */
+    private static String requireId(String id) {
+        if (id.isEmpty()) {
+            throw new IllegalArgumentException("id must not be empty");
+        }
+        return id;
     }
 
     private static List<String> formatInstrument(InstrumentDefinition instrument) {

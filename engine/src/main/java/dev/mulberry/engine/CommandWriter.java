@@ -19,6 +19,7 @@ import dev.mulberry.engine.command.JoinSiteCommandEncoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandEncoder;
+import dev.mulberry.engine.command.OperatorWithdrawalCommandEncoder;
 import dev.mulberry.engine.command.OrderCommandEncoder;
 import dev.mulberry.engine.command.PolicyCommandEncoder;
 import dev.mulberry.engine.command.PolicyKind;
@@ -259,6 +260,16 @@ public final class CommandWriter {
                 .cancelPostings(encodeFlag(cancelPostings))
                 .operatorSite((short) operatorSite)
                 .sequence(sequence)
+                .limit();
+    }
+
+    public int writeOperatorWithdrawal(long controlVersion, int accountId, boolean cancelPostings, long withdrawalId) {
+        return new OperatorWithdrawalCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .withdrawalId(withdrawalId)
+                .accountId(accountId)
+                .cancelPostings(encodeFlag(cancelPostings))
                 .limit();
     }
 

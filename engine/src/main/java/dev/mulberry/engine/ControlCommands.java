@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
+import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
@@ -15,6 +16,7 @@ import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
+import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
@@ -25,8 +27,8 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.legacy.OperatorCutoffs;
 import dev.mulberry.engine.request.Lifecycle;
-import dev.mulberry.engine.request.OperatorCutoffs;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
@@ -79,6 +81,8 @@ final class ControlCommands {
                 applyDisable(new DisableAccountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorCutoffCommandDecoder.TEMPLATE_ID ->
                 applyCutoff(new OperatorCutoffCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case OperatorWithdrawalCommandDecoder.TEMPLATE_ID ->
+                applyWithdrawal(new OperatorWithdrawalCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
                 applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ControlVersionCommandDecoder.TEMPLATE_ID ->
@@ -180,6 +184,17 @@ final class ControlCommands {
                             command.wallNanos(),
                             command.operatorSite(),
                             command.sequence());
+        }
+    }
+
+    private void applyWithdrawal(OperatorWithdrawalCommandDecoder command) {
+        if (controls.getRulesVersion() >= OperatorWithdrawals.FIRST_RULES_VERSION
+                && command.controlVersion() > controls.getVersion()
+                && command.accountId() >= 0
+                && command.withdrawalId() < 0) {
+            lifecycle
+                    .getOperatorWithdrawals()
+                    .applyWithdrawal(command.accountId(), command.cancelPostings() != 0, command.withdrawalId());
         }
     }
 

@@ -19,6 +19,7 @@ import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
+import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
@@ -312,6 +313,7 @@ final class EntryProcessor {
             case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
             case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
             case OperatorCutoffCommandDecoder.TEMPLATE_ID -> OperatorCutoffCommandDecoder.BLOCK_LENGTH;
+            case OperatorWithdrawalCommandDecoder.TEMPLATE_ID -> OperatorWithdrawalCommandDecoder.BLOCK_LENGTH;
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;

@@ -125,15 +125,24 @@ public final class MassCancels {
     /** Logs {@code copy} unless its mass cancel is known. A deferred one can have become known by an import. */
     public void logIfUnknown(Request copy) {
         if (!isKnown(copy)) {
-            log.append(log.beginAnswer(EventType.MASS_CANCEL_APPLIED, copy.accountId, copy.requestId, copy.instrumentId)
+            int accountId = copy.accountId == Withdrawals.ALL_ACCOUNTS ? Event.NO_ID : copy.accountId;
+            log.append(log.beginAnswer(EventType.MASS_CANCEL_APPLIED, accountId, copy.requestId, copy.instrumentId)
                     .set(EventField.SENDER_ID, copy.senderId));
             applyEvent(state.getLocalSite(), copy);
         }
     }
 
+    /**
+     * Returns the account of a MASS_CANCEL_APPLIED event, or {@link Withdrawals#ALL_ACCOUNTS} for a close. That event has
+     * {@link Event#NO_ID} instead, because the feed and the history index their tables by an event's account.
+     */
+    public static int getScopeAccountId(Event copy) {
+        return copy.getAccountId() == Event.NO_ID ? Withdrawals.ALL_ACCOUNTS : copy.getAccountId();
+    }
+
     /** Applies a MASS_CANCEL_APPLIED event. */
     public void onImportedCopy(int origin, Event event) {
-        scratchCopy.reset(event.getAccountId(), event.getRequestId(), event.getInstrumentId(), 0);
+        scratchCopy.reset(getScopeAccountId(event), event.getRequestId(), event.getInstrumentId(), 0);
         scratchCopy.senderId = event.get(EventField.SENDER_ID);
         applyEvent(origin, scratchCopy);
     }

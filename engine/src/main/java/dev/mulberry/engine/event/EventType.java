@@ -115,11 +115,12 @@ public enum EventType {
     /**
      * A mass cancel has arrived at the origin. It ends what each site accepted before that site logged or imported a copy.
      * Each target gets its own cancel events, with this request id. A close or disable has a negative one, and those have 0.
+     * A close has the account id {@link Event#NO_ID}.
      */
     MASS_CANCEL_APPLIED(65, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SENDER_ID),
     /** A mass cancel after a disconnection or a disable. It covers what the origin knew, and its cancel events have request id 0. */
     ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
-    /** The origin's waiting orders expire. EPOCH counts the closes. */
+    /** The origin's waiting orders expire. EPOCH is the close's negative withdrawal id or, for a close without one, its number. */
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */
     POSTINGS_WITHDRAWN(52, EPOCH),

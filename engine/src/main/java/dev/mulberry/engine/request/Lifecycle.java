@@ -9,6 +9,7 @@ import dev.mulberry.engine.cancel.DeferredCancels;
 import dev.mulberry.engine.cancel.EarlyCancels;
 import dev.mulberry.engine.cancel.MassCancelIds;
 import dev.mulberry.engine.cancel.MassCancels;
+import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.cancel.WithdrawalSweep;
 import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.event.Event;
@@ -22,8 +23,10 @@ import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.legacy.OperatorCutoffs;
 import dev.mulberry.engine.legacy.Rules3MassCancels;
 import dev.mulberry.engine.legacy.Rules5MassCancels;
+import dev.mulberry.engine.legacy.VenueCloses;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.state.RowPool;
@@ -50,6 +53,7 @@ public final class Lifecycle {
     private final AccountWithdrawals accountWithdrawals;
     private final Rules5MassCancels rules5MassCancels;
     private final Rules3MassCancels rules3MassCancels;
+    private final OperatorWithdrawals operatorWithdrawals;
     private final VenueCloses closes;
     private final OperatorCutoffs operatorCutoffs;
     private final WithdrawalSweep sweep;
@@ -88,6 +92,7 @@ public final class Lifecycle {
         rules5MassCancels = new Rules5MassCancels(
                 state, log, sweep, appliedMassCancels, ids, rules3MassCancels, deferredCancels, accountWithdrawals);
         massCancels = new MassCancels(state, log, sweep, appliedMassCancels, ids, deferredCancels, rules5MassCancels);
+        operatorWithdrawals = new OperatorWithdrawals(state, log, sweep, massCancels);
         closes = new VenueCloses(state, log, sweep);
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
@@ -276,6 +281,10 @@ public final class Lifecycle {
 
     public RowPool getDeferredCancelRows() {
         return deferredCancels.getRows();
+    }
+
+    public OperatorWithdrawals getOperatorWithdrawals() {
+        return operatorWithdrawals;
     }
 
     public OperatorCutoffs getOperatorCutoffs() {

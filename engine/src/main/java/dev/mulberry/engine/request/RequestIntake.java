@@ -168,12 +168,17 @@ public final class RequestIntake {
     /** Returns whether a cancel or a close has yet to be logged. Nothing may fill until it is. */
     public boolean hasDeferredCancel() {
         return lifecycle.getDeferredCancels().getCount() > 0
+                || lifecycle.getOperatorWithdrawals().hasUnloggedClose()
                 || lifecycle.getCloses().hasDueEvent()
                 || lifecycle.getOperatorCutoffs().hasReview();
     }
 
     /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
+        if (lifecycle.getOperatorWithdrawals().hasUnloggedClose()) {
+            lifecycle.getOperatorWithdrawals().logNextClose();
+            return;
+        }
         if (lifecycle.getCloses().hasDueEvent()) {
             lifecycle.getCloses().logDueEvents();
             return;

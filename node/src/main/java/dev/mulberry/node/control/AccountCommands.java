@@ -13,6 +13,7 @@ import dev.mulberry.protocol.Secrets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -38,8 +39,9 @@ final class AccountCommands {
         });
         control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
-            changes.addRestriction(new Restriction(RestrictionKind.ACCOUNT_DISABLE, account.id()));
-            return "disabled " + account.name();
+            Optional<String> id =
+                    changes.disableAccount(account.id(), rows.getFirst().getText(1), node.getSiteRulesVersion());
+            return "disabled " + account.name() + WithdrawalIds.describeId(id);
         });
         control.registerEdit("accounts.enable", Scope.SITE_LEADER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);

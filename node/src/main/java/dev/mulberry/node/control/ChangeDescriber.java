@@ -23,6 +23,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the changes of a log, from its first, into rows that say who changed what from which value. Single-use. */
@@ -58,14 +60,14 @@ final class ChangeDescriber {
                 AddRestrictionDecoder added = message.decode(new AddRestrictionDecoder());
                 Restriction restriction = new Restriction(added.kind(), added.subjectId());
                 restrictionsByChangeId.put(change.getId(), restriction);
-                describeRestriction(change, restriction, /* added= */ true);
+                describeRestriction(change, restriction, /* added= */ true, formatId(added.idText()));
             }
             case RemoveRestrictionDecoder.TEMPLATE_ID -> {
                 long addChangeId =
                         message.decode(new RemoveRestrictionDecoder()).addChangeId();
                 Restriction removed = restrictionsByChangeId.get(addChangeId);
                 if (removed != null) {
-                    describeRestriction(change, removed, /* added= */ false);
+                    describeRestriction(change, removed, /* added= */ false, "");
                 }
             }
             case PutSettingDecoder.TEMPLATE_ID -> describeSetting(change, message.decode(new PutSettingDecoder()));
@@ -77,12 +79,7 @@ final class ChangeDescriber {
                         NodeId.formatSiteName(order.site()),
                         "incarnation " + order.incarnation());
             }
-            case CloseVenueDecoder.TEMPLATE_ID ->
-                addRow(
-                        change,
-                        "close venue",
-                        "",
-                        message.decode(new CloseVenueDecoder()).cancelPostings() != 0 ? "cancel postings" : "");
+            case CloseVenueDecoder.TEMPLATE_ID -> describeClose(change, message.decode(new CloseVenueDecoder()));
             case CompleteCommandDecoder.TEMPLATE_ID -> {}
             default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
         }
@@ -118,13 +115,20 @@ final class ChangeDescriber {
         }
     }
 
-    private void describeRestriction(Change change, Restriction restriction, boolean added) {
+    private void describeClose(Change change, CloseVenueDecoder close) {
+        String detail = Stream.of(close.cancelPostings() != 0 ? "cancel postings" : "", formatId(close.idText()))
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(", "));
+        addRow(change, "close venue", "", detail);
+    }
+
+    private void describeRestriction(Change change, Restriction restriction, boolean added, String detail) {
         int subjectId = restriction.subjectId();
         switch (restriction.kind()) {
             case VENUE_HALT -> addRow(change, added ? "halt venue" : "resume venue", "", "");
             case INSTRUMENT_HALT -> addRow(change, added ? "halt" : "resume", getSymbol(subjectId), "");
             case INSTRUMENT_DELISTING -> addRow(change, "delist", getSymbol(subjectId), "");
-            case ACCOUNT_DISABLE -> addRow(change, added ? "disable" : "enable", getAccountName(subjectId), "");
+            case ACCOUNT_DISABLE -> addRow(change, added ? "disable" : "enable", getAccountName(subjectId), detail);
             default -> addRow(change, (added ? "add " : "remove ") + restriction.kind(), "", "");
         }
     }
@@ -163,6 +167,10 @@ final class ChangeDescriber {
     private String getAccountName(int accountId) {
         Account account = names.findAccount(accountId);
         return account == null ? "" : account.name();
+    }
+
+    private static String formatId(String id) {
+        return id.isEmpty() ? "" : "id " + id;
     }
 
     private static String formatLimits(Account account) {

@@ -1,5 +1,7 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.cancel.OperatorWithdrawals;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.AddRestrictionEncoder;
 import dev.mulberry.node.control.codec.CloseVenueEncoder;
@@ -25,8 +27,10 @@ import dev.mulberry.protocol.Protocol;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -152,20 +156,43 @@ public final class ChangeSet {
 
     /** Always adds a change: a concurrent resume elsewhere removes an existing restriction, but not this one. */
     void addRestriction(Restriction restriction) {
-        boolean isDisable = restriction.kind() == RestrictionKind.ACCOUNT_DISABLE;
-        endChange(beginChange(new AddRestrictionEncoder())
-                .kind(restriction.kind())
-                .subjectId(restriction.subjectId())
-                .disableNumber(isDisable ? state.chooseDisableNumber(restriction.subjectId()) : 0)
-                .seenDisableCount(isDisable ? state.countDisables(restriction.subjectId()) : 0));
+        endChange(beginRestriction(restriction).idText(""));
     }
 
-    void closeVenue(boolean cancelPostings, int siteRulesVersion) {
-        addRestriction(new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS));
+    /**
+     * Returns the id of the disable, or nothing if {@code siteRulesVersion} numbers it instead.
+     *
+     * @param requestedId the operator's id, or empty for a random one
+     */
+    Optional<String> disableAccount(int accountId, String requestedId, int siteRulesVersion) {
+        Optional<String> id = chooseId(requestedId, siteRulesVersion);
+        AddRestrictionEncoder disable = beginRestriction(new Restriction(RestrictionKind.ACCOUNT_DISABLE, accountId));
+        if (id.isPresent()) {
+            disable.withdrawalId(computeUnendedId(accountId, /* cancelPostings= */ true, id.get()));
+        } else {
+            disable.disableNumber(state.getDisables()
+                            .chooseNumber(accountId, getData().isDisabled(accountId)))
+                    .seenDisableCount(state.getDisables().countDisables(accountId));
+        }
+        endChange(disable.idText(id.orElse("")));
+        return id;
+    }
+
+    /** Like {@link #disableAccount}, for a close. */
+    Optional<String> closeVenue(boolean cancelPostings, String requestedId, int siteRulesVersion) {
+        Optional<String> id = chooseId(requestedId, siteRulesVersion);
+        long withdrawalId = id.map(text -> computeUnendedId(Withdrawals.ALL_ACCOUNTS, cancelPostings, text))
+                .orElse(WithdrawalIds.NONE);
+        endChange(beginRestriction(new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS))
+                .withdrawalId(withdrawalId)
+                .idText(""));
         endChange(beginChange(new CloseVenueEncoder())
                 .cancelPostings((short) (cancelPostings ? 1 : 0))
-                .closeNumber(state.getCloses().chooseNumber(siteRulesVersion))
-                .seenCloseCount(state.getCloses().getNumberedCloseCount()));
+                .closeNumber(id.isPresent() ? 0 : state.getCloses().chooseNumber())
+                .seenCloseCount(state.getCloses().getNumberedCloseCount())
+                .withdrawalId(withdrawalId)
+                .idText(id.orElse("")));
+        return id;
     }
 
     void removeRestriction(Restriction restriction) {
@@ -187,6 +214,31 @@ public final class ChangeSet {
                 encoder.retiredInstallationsCount(installationIds.size());
         installationIds.forEach(installationId -> rows.next().installationId(installationId));
         endChange(encoder);
+    }
+
+    private Optional<String> chooseId(String requestedId, int siteRulesVersion) {
+        String id = requestedId.isEmpty() ? HexFormat.of().toHexDigits(random.nextLong()) : requestedId;
+        WithdrawalIds.requireValidId(id);
+        return siteRulesVersion >= OperatorWithdrawals.FIRST_RULES_VERSION ? Optional.of(id) : Optional.empty();
+    }
+
+    /** A change with an id that has ended would stop trading, and spare what was accepted since its first copy. */
+    private long computeUnendedId(int accountId, boolean cancelPostings, String id) {
+        long withdrawalId = WithdrawalIds.computeId(accountId, cancelPostings, id);
+        if (state.getWithdrawalIds().hasEnded(withdrawalId)) {
+            throw new CommandException("the " + (accountId == Withdrawals.ALL_ACCOUNTS ? "close" : "disable")
+                    + " with id " + id + " has already ended at this site. Nothing changed; a new one needs a new id");
+        }
+        return withdrawalId;
+    }
+
+    private AddRestrictionEncoder beginRestriction(Restriction restriction) {
+        return beginChange(new AddRestrictionEncoder())
+                .kind(restriction.kind())
+                .subjectId(restriction.subjectId())
+                .disableNumber(0)
+                .seenDisableCount(0)
+                .withdrawalId(WithdrawalIds.NONE);
     }
 
     private <T extends MessageEncoderFlyweight> T beginChange(T encoder) {

@@ -77,9 +77,6 @@ final class ChangeWriter {
                 proposeEdit(this::completeInstallation);
             } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
-            } else if (state.isInstallationComplete() && !state.getData().isOwnInstallationRetired()) {
-                // An incomplete installation may hold its predecessor's close without the resume that ended it.
-                state.getCloses().findCloseToRenumber(site).ifPresent(this::renumberClose);
             }
         }
         if (jobs.isEmpty()) {
@@ -99,14 +96,6 @@ final class ChangeWriter {
             changes.clearNodeStates(site);
         }
         changes.completeInstallation();
-    }
-
-    private void renumberClose(CloseNumbers.Close close) {
-        proposeEdit(changes -> {
-            changes.setAuthor(
-                    close.attribution().operatorId(), close.attribution().wallNanos(), site);
-            changes.closeVenue(close.cancelPostings(), CloseNumbers.NUMBERED_CLOSE_RULES_VERSION);
-        });
     }
 
     private void advanceJob(Job job, long nowNanos) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CloseVenueDecoder;
@@ -14,6 +15,9 @@ import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
+import dev.mulberry.node.control.legacy.CloseNumbers;
+import dev.mulberry.node.control.legacy.DisableNumbers;
+import dev.mulberry.node.control.legacy.RestrictionNumbers;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.OperatorCutoff;
 import dev.mulberry.node.reference.ProvisionalRetirements;
@@ -29,7 +33,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
@@ -40,8 +43,8 @@ import org.agrona.collections.LongHashSet;
  * <ul>
  *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
  *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
- *   <li>Closes, and each account's disables, are numbered, so one that was given on both sides of a partition counts once.
- *       Only which of the ended ones are due depends on the order; see {@link RestrictionNumbers}.
+ *   <li>A close or disable has an id, so one that was given on both sides of a partition counts once. Before rules
+ *       version 6 it has a number, and which of the ended ones are due depends on the order: {@link RestrictionNumbers}.
  *   <li>A site's state only advances.
  * </ul>
  *
@@ -60,7 +63,8 @@ final class ReferenceState {
     private final Map<Long, Integer> sitesByInstallationId = new LinkedHashMap<>();
     private final LongHashSet retiredInstallationIds = new LongHashSet();
     private final CloseNumbers closes = new CloseNumbers();
-    private final Map<Integer, RestrictionNumbers> disableNumbersByAccountId = new LinkedHashMap<>();
+    private final DisableNumbers disables = new DisableNumbers();
+    private final WithdrawalIds withdrawalIds = new WithdrawalIds();
 
     private ReferenceData data;
     private boolean installationComplete;
@@ -83,13 +87,12 @@ final class ReferenceState {
         return closes;
     }
 
-    /** Returns the number of a disable that is ordered now. It repeats the last one if the account is still disabled. */
-    int chooseDisableNumber(int accountId) {
-        return getDisableNumbers(accountId).getHighestNumber() + (data.isDisabled(accountId) ? 0 : 1);
+    DisableNumbers getDisables() {
+        return disables;
     }
 
-    int countDisables(int accountId) {
-        return getDisableNumbers(accountId).getAddedCount();
+    WithdrawalIds getWithdrawalIds() {
+        return withdrawalIds;
     }
 
     /** Returns the id of the site's first change, which tells a retired site that returns from its replacement. */
@@ -107,8 +110,14 @@ final class ReferenceState {
         return blocked;
     }
 
-    /** Returns the rules version that a retire order proves both survivors to apply. It is 0 while the order can become void. */
+    /**
+     * Returns the rules version that the changes prove every active site to apply. A close or disable with an id is such
+     * a proof, and so is a retire order that can no longer become void.
+     */
     int getMinRulesVersion(int localSite) {
+        if (!withdrawalIds.isEmpty()) {
+            return OperatorWithdrawals.FIRST_RULES_VERSION;
+        }
         boolean isProvisional = minRulesVersion > 0
                 && IntStream.range(0, data.getSiteCount())
                         .anyMatch(target -> ProvisionalRetirements.isProvisional(data, localSite, target));
@@ -167,51 +176,12 @@ final class ReferenceState {
             case PublishDefinitionsDecoder.TEMPLATE_ID ->
                 publishDefinitions(
                         message.decode(new PublishDefinitionsDecoder()).lastChangeId());
-            case AddRestrictionDecoder.TEMPLATE_ID -> {
-                AddRestrictionDecoder added = message.decode(new AddRestrictionDecoder());
-                Restriction restriction = new Restriction(added.kind(), added.subjectId());
-                restrictionsByChangeId.put(change.getId(), restriction);
-                setRestricted(restriction, true);
-                if (restriction.kind() == RestrictionKind.VENUE_HALT) {
-                    closes.onVenueHalted(change.getAttribution().site(), change.getId());
-                } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
-                    addCutoff(change, restriction.subjectId(), /* cancelPostings= */ true);
-                    updateDisableNumbers(
-                            restriction.subjectId(),
-                            numbers -> numbers.onAdded(
-                                    added.disableNumber(),
-                                    log.getHead().count(),
-                                    change.getAttribution().wallNanos(),
-                                    added.seenDisableCount() < numbers.getAddedCount()));
-                }
-                advanceRestrictionVersion(change);
-            }
-            case RemoveRestrictionDecoder.TEMPLATE_ID -> {
-                long addChangeId =
-                        message.decode(new RemoveRestrictionDecoder()).addChangeId();
-                closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId, getEndWallNanos(change));
-                data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
-                advanceRestrictionVersion(change);
-                Restriction removed = restrictionsByChangeId.remove(addChangeId);
-                if (removed != null) {
-                    setRestricted(removed, restrictionsByChangeId.containsValue(removed));
-                    if (removed.kind() == RestrictionKind.ACCOUNT_DISABLE && !data.isDisabled(removed.subjectId())) {
-                        updateDisableNumbers(removed.subjectId(), numbers -> numbers.onEnded(getEndWallNanos(change)));
-                    }
-                }
-            }
-            case CloseVenueDecoder.TEMPLATE_ID -> {
-                CloseVenueDecoder close = message.decode(new CloseVenueDecoder());
-                addCutoff(change, Withdrawals.ALL_ACCOUNTS, close.cancelPostings() != 0);
-
-                closes.onClose(
-                        new CloseNumbers.Close(
-                                close.closeNumber(), close.cancelPostings() != 0, change.getAttribution()),
-                        log.getHead().count(),
-                        close.seenCloseCount());
-                data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
-                advanceRestrictionVersion(change);
-            }
+            case AddRestrictionDecoder.TEMPLATE_ID ->
+                addRestriction(change, message.decode(new AddRestrictionDecoder()));
+            case RemoveRestrictionDecoder.TEMPLATE_ID ->
+                removeRestriction(
+                        change, message.decode(new RemoveRestrictionDecoder()).addChangeId());
+            case CloseVenueDecoder.TEMPLATE_ID -> closeVenue(change, message.decode(new CloseVenueDecoder()));
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());
@@ -232,6 +202,59 @@ final class ReferenceState {
         data = data.withVersion(log.getHead().count());
     }
 
+    private void addRestriction(Change change, AddRestrictionDecoder added) {
+        Restriction restriction = new Restriction(added.kind(), added.subjectId());
+        restrictionsByChangeId.put(change.getId(), restriction);
+        withdrawalIds.onRestrictionAdded(change.getId(), added.withdrawalId());
+        setRestricted(restriction, true);
+        if (restriction.kind() == RestrictionKind.VENUE_HALT) {
+            closes.onVenueHalted(change.getAttribution().site(), change.getId());
+        } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
+            int accountId = restriction.subjectId();
+            addCutoff(change, accountId, /* cancelPostings= */ true, added.withdrawalId());
+            if (added.withdrawalId() == WithdrawalIds.NONE) {
+                disables.onDisabled(
+                        accountId,
+                        added.disableNumber(),
+                        log.getHead().count(),
+                        change.getAttribution().wallNanos(),
+                        added.seenDisableCount());
+                data = data.withDisableVersion(accountId, disables.getDueVersion(accountId));
+            }
+        }
+        advanceRestrictionVersion(change);
+    }
+
+    private void removeRestriction(Change change, long addChangeId) {
+        withdrawalIds.onRestrictionRemoved(addChangeId);
+        closes.onRestrictionRemoved(change.getAttribution().site(), addChangeId, getEndWallNanos(change));
+        data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
+        advanceRestrictionVersion(change);
+        Restriction removed = restrictionsByChangeId.remove(addChangeId);
+        if (removed != null) {
+            setRestricted(removed, restrictionsByChangeId.containsValue(removed));
+            int subjectId = removed.subjectId();
+            if (removed.kind() == RestrictionKind.ACCOUNT_DISABLE && !data.isDisabled(subjectId)) {
+                disables.onEnabled(subjectId, getEndWallNanos(change));
+                data = data.withDisableVersion(subjectId, disables.getDueVersion(subjectId));
+            }
+        }
+    }
+
+    private void closeVenue(Change change, CloseVenueDecoder close) {
+        boolean cancelPostings = close.cancelPostings() != 0;
+        addCutoff(change, Withdrawals.ALL_ACCOUNTS, cancelPostings, close.withdrawalId());
+        if (close.withdrawalId() == WithdrawalIds.NONE) {
+            Attribution author = change.getAttribution();
+            closes.onClose(
+                    new CloseNumbers.Close(close.closeNumber(), cancelPostings, author.site(), author.wallNanos()),
+                    log.getHead().count(),
+                    close.seenCloseCount());
+            data = data.withCloseCounts(closes.getCloseCount(), closes.getPostingCloseCount());
+        }
+        advanceRestrictionVersion(change);
+    }
+
     private void advanceRestrictionVersion(Change change) {
         Attribution attribution = change.getAttribution();
         data = data.withRestrictionChange(attribution.site(), attribution.sequence());
@@ -242,25 +265,19 @@ final class ReferenceState {
         return installationComplete ? removal.getAttribution().wallNanos() : RestrictionNumbers.NOT_ENDED;
     }
 
-    private void addCutoff(Change change, int accountId, boolean cancelPostings) {
+    private void addCutoff(Change change, int accountId, boolean cancelPostings, long withdrawalId) {
+        if (withdrawalId != WithdrawalIds.NONE && !withdrawalIds.addId(withdrawalId)) {
+            return;
+        }
         Attribution attribution = change.getAttribution();
         data = data.withCutoff(new OperatorCutoff(
                 log.getHead().count(),
                 accountId,
                 cancelPostings,
+                withdrawalId,
                 attribution.wallNanos(),
                 attribution.site(),
                 attribution.sequence()));
-    }
-
-    private void updateDisableNumbers(int accountId, Consumer<RestrictionNumbers> update) {
-        RestrictionNumbers numbers = getDisableNumbers(accountId);
-        update.accept(numbers);
-        data = data.withDisableVersion(accountId, numbers.getDueVersion());
-    }
-
-    private RestrictionNumbers getDisableNumbers(int accountId) {
-        return disableNumbersByAccountId.computeIfAbsent(accountId, _ -> new RestrictionNumbers());
     }
 
     private void publishDefinitions(long lastChangeId) {

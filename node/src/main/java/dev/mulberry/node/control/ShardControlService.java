@@ -2,10 +2,8 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.request.OperatorCutoffs;
 import dev.mulberry.engine.settings.PolicySettings;
-import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.node.reference.OperatorCutoff;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
@@ -103,12 +101,12 @@ final class ShardControlService implements ShardService {
         return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
     }
 
-    /** Precedes a resume of the same version. A shard that is still being upgraded applies the close once its rules have one. */
+    /** Proposes the closes that have a number instead of an id. It precedes a resume of the same version. */
     private void proposeClose(ReferenceData data, ShardEngine engine) {
         // A repeated close keeps its number, so it can raise postingCloseCount alone.
         boolean isDue = data.getCloseCount() > Math.max(proposedCloseCount, engine.getCloseCount())
                 || data.getPostingCloseCount() > Math.max(proposedPostingCloseCount, engine.getPostingCloseCount());
-        if (isDue && engine.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
+        if (isDue) {
             proposedCloseCount = data.getCloseCount();
             proposedPostingCloseCount = data.getPostingCloseCount();
             proposeCommand(commands.writeClose(data.getCloseCount(), data.getPostingCloseCount()));
@@ -117,8 +115,7 @@ final class ShardControlService implements ShardService {
 
     /** Visits this shard's instruments, which {@link InstrumentCommands} assigns in turn. */
     private void proposeInstruments(ReferenceData data, ShardEngine engine) {
-        if (proposedInstrumentsVersion == data.getVersion()
-                || engine.getRulesVersion() < InstrumentControls.FIRST_RULES_VERSION) {
+        if (proposedInstrumentsVersion == data.getVersion()) {
             return;
         }
         proposedInstrumentsVersion = data.getVersion();
@@ -134,7 +131,7 @@ final class ShardControlService implements ShardService {
     }
 
     /**
-     * Precedes a resume of the same version, which would fill the accounts' orders. A disable that has already ended cancels them too,
+     * Precedes a resume of the same version, which would fill the accounts' orders. A numbered disable that has ended cancels them too,
      * unless it is older than this shard's state.
      */
     private void proposeDisables(ReferenceData data, ShardEngine engine) {
@@ -153,17 +150,27 @@ final class ShardControlService implements ShardService {
                 proposeCommand(commands.writeDisableAccount(data.getVersion(), accountId, disabled)));
     }
 
-    /** Covers every close and disable, whatever its number. A shard without a control version has accepted nothing. */
+    /** Proposes the new closes and disables, oldest first. A shard without a control version has accepted nothing. */
     private void proposeCutoffs(ReferenceData data, ShardEngine engine) {
-        if (engine.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION && engine.getControlVersion() > 0) {
-            data.getCutoffsAfter(engine.getControlVersion())
-                    .forEach(cutoff -> proposeCommand(commands.writeOperatorCutoff(
-                            cutoff.version(),
-                            cutoff.accountId(),
-                            cutoff.cancelPostings(),
-                            cutoff.wallNanos(),
-                            cutoff.operatorSite(),
-                            cutoff.sequence())));
+        if (engine.getControlVersion() == 0) {
+            return;
+        }
+        for (OperatorCutoff cutoff :
+                data.getCutoffsAfter(engine.getControlVersion()).toList().reversed()) {
+            proposeCommand(
+                    cutoff.withdrawalId() == WithdrawalIds.NONE
+                            ? commands.writeOperatorCutoff(
+                                    cutoff.version(),
+                                    cutoff.accountId(),
+                                    cutoff.cancelPostings(),
+                                    cutoff.wallNanos(),
+                                    cutoff.operatorSite(),
+                                    cutoff.sequence())
+                            : commands.writeOperatorWithdrawal(
+                                    cutoff.version(),
+                                    cutoff.accountId(),
+                                    cutoff.cancelPostings(),
+                                    cutoff.withdrawalId()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
@@ -14,6 +13,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The operator commands for halts, the close, quota policy and sites. */
@@ -32,10 +32,7 @@ final class VenueCommands {
                 "resume",
                 Scope.SITE_LEADER,
                 (rows, changes) -> resumeTrading(rows.getFirst().getText(0), changes));
-        control.registerEdit(
-                "close",
-                Scope.SITE_LEADER,
-                (rows, changes) -> closeVenue(rows.getFirst().getText(0), changes, node));
+        control.registerEdit("close", Scope.SITE_LEADER, (rows, changes) -> closeVenue(rows.getFirst(), changes, node));
         control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
     }
 
@@ -44,18 +41,15 @@ final class VenueCommands {
         return "halted " + (symbol.isEmpty() ? "the venue" : symbol);
     }
 
-    private static String closeVenue(String option, ChangeSet changes, NodeContext node) {
+    /** The arguments are the option and the id. */
+    private static String closeVenue(Arguments arguments, ChangeSet changes, NodeContext node) {
+        String option = arguments.getText(0);
         if (!option.isEmpty() && !option.equals(CANCEL_POSTINGS)) {
             throw new CommandException("expected '" + CANCEL_POSTINGS + "' or no argument, not '" + option + "'");
         }
-        if (node.getSiteRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
-            throw new CommandException(
-                    "close needs rules_version " + Withdrawals.FIRST_RULES_VERSION + ", but this site has "
-                            + node.getSiteRulesVersion() + "; upgrade and start every node, or use halt");
-        }
-        changes.closeVenue(!option.isEmpty(), node.getSiteRulesVersion());
+        Optional<String> id = changes.closeVenue(!option.isEmpty(), arguments.getText(1), node.getSiteRulesVersion());
         return "closed the venue: trading is halted, DAY orders expire and postings "
-                + (option.isEmpty() ? "stay" : "are cancelled");
+                + (option.isEmpty() ? "stay" : "are cancelled") + WithdrawalIds.describeId(id);
     }
 
     private static String resumeTrading(String symbol, ChangeSet changes) {

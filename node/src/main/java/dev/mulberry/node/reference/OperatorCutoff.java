@@ -1,11 +1,18 @@
 package dev.mulberry.node.reference;
 
 /**
- * The time at which an operator gave a close or a disable.
+ * A close or a disable that each shard must run.
  *
  * @param version the first {@link ReferenceData#getVersion} that includes the change
  * @param accountId the disabled account, or {@code Withdrawals.ALL_ACCOUNTS} for a close
- * @param sequence the change's position in the log of {@code operatorSite}, which committed it
+ * @param withdrawalId negative, or 0 for a change from before rules version 6, which alone uses the remaining fields
+ * @param sequence the change's position in the log of {@code operatorSite}, which committed it at {@code wallNanos}
  */
 public record OperatorCutoff(
-        long version, int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {}
+        long version,
+        int accountId,
+        boolean cancelPostings,
+        long withdrawalId,
+        long wallNanos,
+        int operatorSite,
+        int sequence) {}

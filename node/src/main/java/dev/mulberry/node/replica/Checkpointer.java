@@ -114,7 +114,7 @@ final class Checkpointer {
     private boolean isCheckpointDue(Replica replica) {
         return replica.hasUnreadableSnapshot()
                 ? log.isCheckpointOverdue(replica.getGroup())
-                : log.isCheckpointDue(replica.getGroup());
+                : log.isCheckpointDue(replica.getGroup()) || replica.needsCheckpoint();
     }
 
     private PendingCheckpoint startCheckpoint(Replica replica) {

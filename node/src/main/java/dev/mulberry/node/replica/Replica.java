@@ -163,6 +163,10 @@ public final class Replica implements ApplyScheduler.Backlog {
         return snapshotFile.isUnreadable();
     }
 
+    boolean needsCheckpoint() {
+        return stateMachine.needsCheckpoint() && raftGroup.isMember() && raftGroup.isRecovered();
+    }
+
     boolean canArchiveHistory() {
         return group != Topology.CONTROL_GROUP
                 && raftGroup.isMember()

@@ -30,6 +30,11 @@ public interface ReplicatedStateMachine {
     /** Applies one committed entry. On a shard's follower, a {@link BackgroundApplier} may call it on its own thread. */
     void apply(DirectBuffer entry, int offset, int length);
 
+    /** Returns whether a checkpoint is due although the log does not need one. It may overlap a background {@link #apply}. */
+    default boolean needsCheckpoint() {
+        return false;
+    }
+
     /** Captures the current state in a time that does not grow noticeably with its size. */
     Snapshot captureSnapshot();
 

@@ -42,6 +42,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final LoopContext loop;
     private final EngineSettings engineSettings;
     private final HistoryEvent historyEvent = new HistoryEvent();
+    private final UpgradeCheckpoint upgradeCheckpoint = new UpgradeCheckpoint();
     private final Replica replica;
     private final EntryProposer proposer;
     private final ShardService[] services;
@@ -93,6 +94,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public void apply(DirectBuffer entry, int offset, int length) {
         engine.apply(entry, offset, length);
+        upgradeCheckpoint.onEntryApplied(engine);
         if (isLeader()) {
             proposer.onEntryApplied(length);
         }
@@ -128,7 +130,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public boolean needsCheckpoint() {
+        return upgradeCheckpoint.isDue();
+    }
+
+    @Override
     public Snapshot captureSnapshot() {
+        upgradeCheckpoint.onSnapshot(engine);
         StateSnapshot snapshot = engine.captureSnapshot();
         return new Snapshot() {
             @Override
@@ -338,6 +346,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     private void setEngine(ShardEngine newEngine) {
         engine = newEngine;
+        upgradeCheckpoint.onSnapshot(newEngine);
         node.getEngineMemory().setEngine(shardId, newEngine.getMemory());
     }
 

@@ -27,7 +27,7 @@ class ChangeRecordScenarioTest extends Scenario {
         runCommand("c", "node.undrain", "c2");
         Fault cut = dropMessages(Links.around("c"));
         runCommandAs(alice, "halt", "BOND0");
-        runCommand("a", "accounts.disable", "dealer-2");
+        runCommand("a", "accounts.disable", "dealer-2", "case-17");
         cut.heal();
         runForMillis(3_000);
         runCommand("b", "resume", "BOND0");
@@ -49,7 +49,7 @@ class ChangeRecordScenarioTest extends Scenario {
                         "alice|set|node.c2|draining",
                         "operator|set|node.c2|default (was draining)",
                         "alice|halt|BOND0|",
-                        "operator|disable|dealer-2|",
+                        "operator|disable|dealer-2|id case-17",
                         "operator|resume|BOND0|",
                         "alice|enable|dealer-2|",
                         "operator|rotate secret|alice|");

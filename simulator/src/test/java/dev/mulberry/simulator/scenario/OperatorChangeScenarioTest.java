@@ -13,9 +13,8 @@ import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.ReportType;
-import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -35,7 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site applies each operator's change once, and before any event that followed it. */
-class OperatorChangeScenarioTest extends Scenario {
+class OperatorChangeScenarioTest extends OperatorScenario {
+    private static final String SHARED_ID = "2027-01-08";
+
     @BeforeEach
     void startDefaultCluster() {
         startCluster();
@@ -102,9 +103,9 @@ class OperatorChangeScenarioTest extends Scenario {
     void closeOnBothSidesOfACutRunsOnce(int attemptCount) {
         Fault cut = dropMessages(Links.around("c"));
         for (int attempt = 0; attempt < attemptCount; attempt++) {
-            runCommand("a", "close", "cancel-postings");
+            runCommand("a", "close", "cancel-postings", SHARED_ID);
         }
-        runCommand("c", "close", "cancel-postings");
+        runCommand("c", "close", "cancel-postings", SHARED_ID);
         runOnBothSides("resume", "");
         SimulatedClient dealer = connectDealer("a");
         TrackedRequest<Post> posting =
@@ -124,14 +125,14 @@ class OperatorChangeScenarioTest extends Scenario {
         "accounts.disable, trader-1, accounts.enable, trader-1, true",
         "accounts.disable, trader-1, accounts.enable, trader-1, false"
     })
-    void secondChangeRunsAtTheHealOnlyIfTheCutOffSiteHadEndedTheFirst(
+    void secondChangeRunsAtTheHealOnlyIfThePartitionedSiteLacksItsId(
             String command, String argument, String reversal, String reversalArgument, boolean isOnBothSides) {
         SimulatedClient trader = connectTrader("c");
         runCommand("a", command, argument);
         Fault cut = dropMessages(Links.around("c"));
         runCommand("a", reversal, reversalArgument);
         if (isOnBothSides) {
-            runOnBothSides(command, argument);
+            runOnBothSides(command, argument, SHARED_ID);
         } else {
             runCommand("c", reversal, reversalArgument);
             runCommand("a", command, argument);
@@ -174,7 +175,7 @@ class OperatorChangeScenarioTest extends Scenario {
     void disableOnBothSidesOfACutRunsOnce() {
         SimulatedClient trader = connectTrader("b");
         Fault cut = dropMessages(Links.around("c"));
-        runOnBothSides("accounts.disable", "trader-1");
+        runOnBothSides("accounts.disable", "trader-1", SHARED_ID);
         runOnBothSides("accounts.enable", "trader-1");
         TrackedRequest<Order> order = placeRestingOrder(trader);
         healFault(cut);
@@ -182,17 +183,19 @@ class OperatorChangeScenarioTest extends Scenario {
         assertThat(order.isFinal()).isFalse();
     }
 
-    @Test
-    void closeThatWinsOverAConcurrentResumeEndsTheOrdersSinceThen() {
+    @ParameterizedTest
+    @CsvSource({"first, true", "second, false"})
+    void closeThatWinsOverAConcurrentResumeHaltsAgainAndRunsOnlyIfItIsNew(String idAtSiteC, boolean isSameClose) {
         Fault cut = dropMessages(Links.around("c"));
-        runOnBothSides("close", "");
-        runCommand("c", "resume", "");
+        runCommand("a", "close", "", "first");
+        runAndReverseCommand("c", "close", "", idAtSiteC);
         TrackedRequest<Order> order = placeRestingOrder(connectTrader("c"));
         healFault(cut);
 
-        Reason reason = order.getReason();
+        boolean isHalted = getEngine("c").isHalted(Protocol.ALL_INSTRUMENTS);
         runCommand("a", "resume", "");
-        assertThat(reason).isEqualTo(Reason.HALTED);
+        assertThat(isHalted).isTrue();
+        assertThat(order.isFinal()).isNotEqualTo(isSameClose);
     }
 
     @Test
@@ -265,16 +268,9 @@ class OperatorChangeScenarioTest extends Scenario {
         runCommand("b", "resume", "BOND1");
     }
 
-    private TrackedRequest<Order> placeRestingOrder(SimulatedClient trader) {
-        TrackedRequest<Order> order = simulation.awaitOutcome(trader.send(
-                id -> Order.buy(id, getInstrument(), DEFAULT_PRICE, 10).withTimeInForce(TimeInForce.DAY)));
-        assertThat(order.hasReport(ReportType.RESTING)).isTrue();
-        return order;
-    }
-
-    private void runOnBothSides(String command, String argument) {
-        runCommand("a", command, argument);
-        runCommand("c", command, argument);
+    private void runOnBothSides(String command, String... arguments) {
+        runCommand("a", command, arguments);
+        runCommand("c", command, arguments);
     }
 
     private void healFault(Fault fault) {

@@ -1,11 +1,8 @@
 package dev.mulberry.simulator.scenario;
 
-import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Order;
-import dev.mulberry.protocol.ReportType;
-import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
@@ -14,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that has run one close or disable also runs a second one that it missed. */
-class SecondChangeScenarioTest extends Scenario {
+class SecondChangeScenarioTest extends OperatorScenario {
     @Test
     void closeThatIsStillInForceRunsEvenIfTheFirstOutlastedItsCommand() {
         startCluster();
@@ -35,11 +32,7 @@ class SecondChangeScenarioTest extends Scenario {
     void disableThatHasEndedRunsAtTheHeal(boolean isReplacement) {
         startCluster();
         if (isReplacement) {
-            destroySite("c");
-            simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
-            simulation.replaceSite("c");
-            simulation.awaitResult(simulation.getOperator("a").joinSite("c"));
-            runForMillis(10_000);
+            replaceSiteC();
         }
         SimulatedClient trader = connectTrader("c");
         disableAndEnableTrader();
@@ -59,11 +52,8 @@ class SecondChangeScenarioTest extends Scenario {
     }
 
     private TrackedRequest<Order> placeOrderAndHealLinks(SimulatedClient trader) {
-        TrackedRequest<Order> order = simulation.awaitOutcome(trader.send(
-                id -> Order.buy(id, getInstrument(), DEFAULT_PRICE, 10).withTimeInForce(TimeInForce.DAY)));
-        assertThat(order.hasReport(ReportType.RESTING)).isTrue();
-        simulation.getNetwork().healAll();
-        runForMillis(4_000);
+        TrackedRequest<Order> order = placeRestingOrder(trader);
+        healLinks();
         return order;
     }
 }

@@ -1,10 +1,8 @@
 package dev.mulberry.simulator.scenario;
 
-import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Order;
-import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -12,25 +10,26 @@ import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Site c closes and resumes during a cut. So does site a later, after a restart that leaves it without reference time. */
-class UndatedChangeScenarioTest extends Scenario {
-    @Test
-    void closeEndsOnlyTheEarlierOrderIfTheClockIsRight() {
-        assertOnlyEarlierOrderEnds(Duration.ZERO);
+/** Site a is partitioned, and restarts without reference time. Its clock has no effect on the close that it is given. */
+class UndatedChangeScenarioTest extends OperatorScenario {
+    @ParameterizedTest
+    @ValueSource(ints = {0, -60, 60})
+    void closeWithTheSameIdSparesTheOrdersSinceThen(int clockOffsetSeconds) {
+        assertThat(closeOnBothSides("first", clockOffsetSeconds)).noneMatch(TrackedRequest::isFinal);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a site without reference time cannot measure the error of its clock",
-            withExceptions = AssertionError.class)
-    void closeEndsOnlyTheEarlierOrderIfTheClockIsSlow() {
-        assertOnlyEarlierOrderEnds(Duration.ofMinutes(-1));
+    @ParameterizedTest
+    @ValueSource(ints = {0, -60, 60})
+    void closeWithAnotherIdEndsAllOrdersUntilItArrives(int clockOffsetSeconds) {
+        assertThat(closeOnBothSides("second", clockOffsetSeconds)).allMatch(TrackedRequest::isFinal);
     }
 
-    private void assertOnlyEarlierOrderEnds(Duration clockOffset) {
+    /** Returns the orders that site c accepted after its own close: one before site a's close, and one after it. */
+    private List<TrackedRequest<Order>> closeOnBothSides(String idAtSiteA, int clockOffsetSeconds) {
         ClusterSettings defaults = ClusterSettings.DEFAULT;
         startCluster(new Simulation(
                 new ClusterSettings(
@@ -43,18 +42,16 @@ class UndatedChangeScenarioTest extends Scenario {
                 null));
         SimulatedClient trader = connectTrader("c");
         dropMessages(Links.around("a"));
-        closeAndResume("c");
+        runAndReverseCommand("c", "close", "", "first");
         TrackedRequest<Order> earlierOrder = placeRestingOrder(trader);
-        restartSiteA(clockOffset);
-        closeAndResume("a");
+        restartSiteA(Duration.ofSeconds(clockOffsetSeconds));
+        runAndReverseCommand("a", "close", "", idAtSiteA);
         TrackedRequest<Order> laterOrder = placeRestingOrder(trader);
         restartSiteA(Duration.ZERO);
 
         simulation.getNetwork().healAll();
         runForMillis(6_000);
-
-        assertThat(laterOrder.isFinal()).isFalse();
-        assertThat(earlierOrder.isFinal()).isTrue();
+        return List.of(earlierOrder, laterOrder);
     }
 
     private void restartSiteA(Duration clockOffset) {
@@ -64,15 +61,5 @@ class UndatedChangeScenarioTest extends Scenario {
         }
         simulation.getNodes("a").forEach(SimulatedNode::start);
         runForMillis(3_000);
-    }
-
-    private void closeAndResume(String site) {
-        runCommand(site, "close", "");
-        runCommand(site, "resume", "");
-    }
-
-    private TrackedRequest<Order> placeRestingOrder(SimulatedClient trader) {
-        return simulation.awaitOutcome(trader.send(
-                id -> Order.buy(id, getInstrument(), DEFAULT_PRICE, 10).withTimeInForce(TimeInForce.DAY)));
     }
 }

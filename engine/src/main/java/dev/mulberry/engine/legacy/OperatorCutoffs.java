@@ -1,4 +1,4 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
@@ -12,7 +12,6 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.legacy.Rules5CancelScopes;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
@@ -22,7 +21,7 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Applies a close or disable like a mass cancel: it withdraws what each site accepted before it had the change, except what is stamped
+ * Applies a close or disable from before rules version 6: it withdraws what each site accepted before it had the change, except what is stamped
  * over 1 s after the operator gave it. That holds even if this site takes the change for a repeat of one that it has run, and for postings
  * that it imports after the change has ended. A site logs CUTOFFS_APPLIED before its first posting that follows a change.
  */
@@ -57,7 +56,7 @@ public final class OperatorCutoffs {
 
     private final Scalar highestLimit;
 
-    OperatorCutoffs(ShardState state, EventLog log, WithdrawalSweep sweep) {
+    public OperatorCutoffs(ShardState state, EventLog log, WithdrawalSweep sweep) {
         this.state = state;
         withdrawals = state.withdrawals();
         this.log = log;
@@ -97,11 +96,11 @@ public final class OperatorCutoffs {
     }
 
     /** Returns whether {@link #runReview} is due. Nothing may start or fill before it. */
-    boolean hasReview() {
+    public boolean hasReview() {
         return !reviews.isEmpty();
     }
 
-    void runReview() {
+    public void runReview() {
         int review = reviews.getHead();
         coverKnownEvents(
                 reviews.getInt(review, REVIEW_CHANGE),
@@ -111,7 +110,7 @@ public final class OperatorCutoffs {
     }
 
     /** Must precede each posting. */
-    void logAppliedCutoffs() {
+    public void logAppliedCutoffs() {
         for (int operatorSite = 0; operatorSite < MAX_SITE_COUNT; operatorSite++) {
             long sequence = appliedSequences.get(operatorSite, 0);
             if (sequence > loggedSequences.get(state.getLocalSite(), operatorSite) && log.canAppend()) {
@@ -123,7 +122,7 @@ public final class OperatorCutoffs {
         }
     }
 
-    void onImportedEvent(int origin, Event event) {
+    public void onImportedEvent(int origin, Event event) {
         if (event.getType() == EventType.CUTOFFS_APPLIED) {
             loggedSequences.set(origin, event.getInt(EventField.SITE), event.get(EventField.EPOCH));
         } else if (event.getType() == EventType.POSTED && event.getTimestamp() <= highestLimit.get()) {

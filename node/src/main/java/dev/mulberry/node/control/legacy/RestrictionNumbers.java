@@ -1,4 +1,4 @@
-package dev.mulberry.node.control;
+package dev.mulberry.node.control.legacy;
 
 import dev.mulberry.clock.ClockGuard;
 
@@ -9,9 +9,9 @@ import dev.mulberry.clock.ClockGuard;
  * number. Everything that is live at that site is younger than that close, so it does not run the close if that has ended too.
  * Whether it runs or not, its {@link dev.mulberry.node.reference.OperatorCutoff} ends what preceded it.
  */
-final class RestrictionNumbers {
+public final class RestrictionNumbers {
     /** In place of the time of an end, lets no later restriction be skipped. */
-    static final long NOT_ENDED = Long.MIN_VALUE;
+    public static final long NOT_ENDED = Long.MIN_VALUE;
 
     private int highestNumber;
     private long highestNumberVersion;
@@ -23,6 +23,8 @@ final class RestrictionNumbers {
     private long endWallNanos = NOT_ENDED;
 
     private int addedCount;
+
+    RestrictionNumbers() {}
 
     /** Returns how many restrictions of this kind this site knows, repeats included. */
     int getAddedCount() {

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.request;
+package dev.mulberry.engine.legacy;
 
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
@@ -13,10 +13,10 @@ import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
 
 /**
- * Logs the closes that the operator has ordered, once at each site. A close expires the site's waiting orders. One that cancels
+ * Logs the closes from before rules version 6, once at each site. A close expires the site's waiting orders. One that cancels
  * postings also acts as a mass cancel of all accounts. Closes are numbered, so a replacement site repeats none of its predecessor's.
  */
-final class VenueCloses {
+public final class VenueCloses {
     private final ShardState state;
     private final Controls controls;
     private final CancelScopes scopes;
@@ -31,7 +31,7 @@ final class VenueCloses {
     /** The highest number in any log. */
     private long knownPostingCloseCount;
 
-    VenueCloses(ShardState state, EventLog log, WithdrawalSweep sweep) {
+    public VenueCloses(ShardState state, EventLog log, WithdrawalSweep sweep) {
         this.state = state;
         controls = state.controls();
         scopes = state.withdrawals().getScopes();
@@ -51,12 +51,12 @@ final class VenueCloses {
                         value -> knownPostingCloseCount = value);
     }
 
-    boolean hasDueEvent() {
+    public boolean hasDueEvent() {
         return controls.getCloseCount() > loggedCloseCount || controls.getPostingCloseCount() > loggedPostingCloseCount;
     }
 
     /** Must precede any fill once the shard can append events. */
-    void logDueEvents() {
+    public void logDueEvents() {
         if (controls.getCloseCount() > loggedCloseCount) {
             loggedCloseCount = controls.getCloseCount();
             log.append(log.beginEvent(EventType.VENUE_CLOSED).set(EventField.EPOCH, controls.getCloseCount()));
@@ -70,7 +70,7 @@ final class VenueCloses {
         }
     }
 
-    void onImportedEvent(int origin, Event event) {
+    public void onImportedEvent(int origin, Event event) {
         if (event.getType() == EventType.POSTED) {
             if (scopes.getRules5Scopes().mayCoverTimestamp(event.getTimestamp())
                     && scopes.getRules5Scopes()
@@ -79,7 +79,9 @@ final class VenueCloses {
             }
         } else if (event.getType() == EventType.POSTINGS_WITHDRAWN) {
             withdrawPostings(origin, event.get(EventField.EPOCH));
-        } else if (event.getType() == EventType.VENUE_CLOSED && origin == state.getLocalSite()) {
+        } else if (event.getType() == EventType.VENUE_CLOSED
+                && origin == state.getLocalSite()
+                && event.get(EventField.EPOCH) > 0) {
             loggedCloseCount = event.get(EventField.EPOCH);
         }
     }
