@@ -1,5 +1,7 @@
 # Three open gaps in the FIX gateway's checks after a restore
 
+Release 0.7.0 [removed these checks](../../decisions/fix-resends.md), and the gaps with them.
+
 A reviewer (a model) found them by reading [the checks](fix-restored-directory.md). Unit tests with a scripted venue confirm each, and each has a control
 that passes without the trigger. None was reproduced with separate processes. The candidate fixes were not implemented, because no time remained to test their costs.
 

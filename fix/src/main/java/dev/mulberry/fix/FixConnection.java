@@ -11,7 +11,6 @@ import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.OrderEntry;
-import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.fix.order.VenueSession;
 import dev.mulberry.fix.session.LogonRequest;
@@ -62,7 +61,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private final ConnectionQueues queues;
     private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
-    private final CompletableFuture<UnknownOrderCheck> unknownOrderCheck = new CompletableFuture<>();
     private final InstrumentLookups lookups;
     private final Future<?> timer;
     private @Nullable LogonRequest logon;
@@ -78,7 +76,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
-        this.lookups = new InstrumentLookups(context, venueSession, unknownOrderCheck, this::isOrderAccepted);
+        this.lookups = new InstrumentLookups(context, venueSession, this::isOrderAccepted);
         this.memory = context.memory().openShare(this::evictConnection);
         this.output = new ConnectionOutput(channel, context.store(), context.commit(), memory);
         this.queues = new ConnectionQueues(
@@ -267,31 +265,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
         ageSeconds = 0;
-        if (request.resetsSequences()) {
-            state.restoreGuard().recordReset(context.startMillis());
-        }
-        state.restoreGuard().recordLogon(context.startMillis(), request.continuesExactly(state.messages()));
-        if (state.messages().isNewSession()) {
-            state.restoreGuard().recordFirstLogon();
+        if (!request.continuesExactly(state.messages())) {
+            state.restoreGuard().recordDiscontinuity(System.currentTimeMillis());
         }
         layer.acceptLogon(request);
         Session venue = venueBridge.getVenueSession().join();
-        state.restoreGuard().recordSite(context.startMillis(), venue.getLogon().getSite());
         InstrumentDirectory directory = context.client().getInstrumentDirectory();
-        UnknownOrderCheck check = new UnknownOrderCheck(
-                state.restoreGuard(),
-                venue.getLogon().accountId(),
-                () -> state.cursor().readResumePoint().token(),
-                venue::getHistory,
-                venue::getDigest,
-                context.eventLoop());
-        unknownOrderCheck.complete(check);
         OrderEntry orders = new OrderEntry(
                 VenueSession.of(venue),
                 directory,
                 context.instrumentChecks(),
                 state.orders(),
-                check,
+                state.restoreGuard(),
                 context.commit(),
                 memory,
                 layer::sendMessage);

@@ -64,7 +64,6 @@ public final class FixGateway implements AutoCloseable {
     private FixGateway(FixSettings settings, SslContext sslContext, Store store) throws IOException {
         GatewayContext shared = new GatewayContext(
                 settings,
-                System.currentTimeMillis(),
                 MulberryClient.create(settings.authorityCertificateFile()),
                 eventLoop,
                 store,

@@ -19,7 +19,6 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 record GatewayContext(
         FixSettings settings,
-        long startMillis,
         MulberryClient client,
         ScheduledExecutorService eventLoop,
         Store store,

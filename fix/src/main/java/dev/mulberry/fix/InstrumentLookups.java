@@ -3,9 +3,7 @@ package dev.mulberry.fix;
 import dev.mulberry.client.Session;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
-import dev.mulberry.fix.order.UnknownOrderCheck;
 import dev.mulberry.protocol.AccountRole;
-import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,24 +29,16 @@ final class InstrumentLookups {
     private static final Set<String> CANCEL_TYPES =
             Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
 
-    private static final Set<String> ORDER_TYPES =
-            Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE, MsgType.MASS_QUOTE);
-
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
-    private final CompletableFuture<UnknownOrderCheck> unknownOrderCheck;
     private final Predicate<String> isOrderAccepted;
     private final Map<String, CompletableFuture<?>> pendingDetailsBySymbol = new ConcurrentHashMap<>();
     private final Queue<CompletableFuture<Boolean>> lookupsWithoutDeadline = new ConcurrentLinkedQueue<>();
 
     InstrumentLookups(
-            GatewayContext context,
-            CompletableFuture<Session> venueSession,
-            CompletableFuture<UnknownOrderCheck> unknownOrderCheck,
-            Predicate<String> isOrderAccepted) {
+            GatewayContext context, CompletableFuture<Session> venueSession, Predicate<String> isOrderAccepted) {
         this.context = context;
         this.venueSession = venueSession;
-        this.unknownOrderCheck = unknownOrderCheck;
         this.isOrderAccepted = isOrderAccepted;
     }
 
@@ -74,9 +64,6 @@ final class InstrumentLookups {
             if (type.equals(MsgType.QUOTE_CANCEL)) {
                 return makeOptional(instruments);
             }
-            if (message.isPossibleRepeat() && ORDER_TYPES.contains(type)) {
-                instruments = instruments.thenCompose(_ -> lookUpUnknownOrders(message, symbols));
-            }
             boolean dealer = venue.getLogon().role() == AccountRole.DEALER;
             if (!dealer && type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
                 instruments = instruments.thenCompose(_ -> lookUpReplaceDetails(venue, symbols, message));
@@ -100,18 +87,6 @@ final class InstrumentLookups {
                 message.recordAbandonedLookup();
             }
         });
-    }
-
-    private CompletableFuture<Void> lookUpUnknownOrders(InboundMessage message, Set<String> symbols) {
-        return unknownOrderCheck.thenComposeAsync(
-                check -> lookUpAll(symbols, symbol -> {
-                    Instrument instrument =
-                            context.client().getInstrumentDirectory().findBySymbol(symbol);
-                    return instrument == null
-                            ? CompletableFuture.completedFuture(false)
-                            : check.prepareCheck(message, instrument);
-                }),
-                context.eventLoop());
     }
 
     /** With old details, a replace could cancel a live order whose replacement the venue then refuses. */

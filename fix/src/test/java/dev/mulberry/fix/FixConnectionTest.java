@@ -51,7 +51,6 @@ class FixConnectionTest {
                 .addLast(new FixConnection(
                         new GatewayContext(
                                 settings,
-                                /* startMillis= */ 0,
                                 null,
                                 channel.eventLoop(),
                                 store,

@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -148,7 +146,7 @@ class FixGatewayTest extends SharedVenueFixture {
     @CsvSource({
         "54=1|40=1|38=5,OrdType",
         "54=1|40=2|44=1|38=5|210=1,tag 210",
-        "43=Y|122=20200101-00:00:00|54=1|40=2|44=100|38=5,stale",
+        "122=20200101-00:00:00|54=1|40=2|44=100|38=5,stale",
         "54=1|40=2|44=1|38=5|847=1,tag 847",
         "54=1|40=2|44=1|38=5|848=PriceProtectionBps=10001,PriceProtectionBps",
         "54=1|40=2|44=1|38=5|236=4.2,tag 236",
@@ -464,24 +462,30 @@ class FixGatewayTest extends SharedVenueFixture {
     @Test
     void crashesWithOrdersInFlightNeitherRepeatNorLoseAFill() throws Exception {
         int orderCount = 400;
-        Set<String> unfilledIds = IntStream.range(0, orderCount)
-                .mapToObj(Integer::toString)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<String> openIds = new LinkedHashSet<>();
         Set<String> tradeIds = new HashSet<>();
         Random random = new Random(1);
-        while (!unfilledIds.isEmpty()) {
-            List<String> batch = unfilledIds.stream().limit(60).toList();
-            for (String clOrdId : batch) {
+        int lastClOrdId = 0;
+        while (tradeIds.size() < orderCount) {
+            for (String clOrdId : openIds) {
                 trader.sendRequest("D", "97=Y|11=" + clOrdId + "|54=1|40=2|44=100|38=1|" + bond);
             }
-            int remainingCount = unfilledIds.size() - Math.min(batch.size(), random.nextInt(60));
-            while (unfilledIds.size() > remainingCount) {
+            while (openIds.size() < Math.min(60, orderCount - tradeIds.size())) {
+                openIds.add(Integer.toString(++lastClOrdId));
+                trader.sendRequest("D", "11=" + lastClOrdId + "|54=1|40=2|44=100|38=1|" + bond);
+            }
+            int remainingCount = openIds.size() - Math.min(openIds.size(), random.nextInt(60));
+            while (openIds.size() > remainingCount) {
                 String message = trader.receiveMessage();
                 if (message.contains("|150=F|")) {
-                    assertThat(unfilledIds.remove(getField(message, 11)))
+                    assertThat(openIds.remove(getField(message, 11)))
                             .as(message)
                             .isTrue();
                     tradeIds.add(getField(message, 527));
+                } else if (message.contains("|150=4|") || message.contains("|58=OUTCOME_UNKNOWN")) {
+                    // The order was lost in a crash. A new ClOrdID takes its place, so a fill of it would fail the
+                    // test.
+                    openIds.remove(getField(message, message.contains("|35=j|") ? 379 : 11));
                 }
             }
             venue.crashAndRestartGateway(1, 1);

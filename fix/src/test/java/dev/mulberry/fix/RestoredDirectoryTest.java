@@ -48,7 +48,7 @@ class RestoredDirectoryTest {
 
     /** The resend overtakes the replay on the first connection, and follows it on the second. */
     @Test
-    void aRestoredGatewayPlacesAResentOrderOnlyIfItCannotHaveRun(@TempDir Path directory) throws Exception {
+    void aRestoredGatewayPlacesNoResentOrder(@TempDir Path directory) throws Exception {
         try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
             String placedOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
             String lostOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
@@ -71,9 +71,9 @@ class RestoredDirectoryTest {
                 try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
                         FixClient trader = logOnWithReset(venue, gateway, account)) {
                     trader.sendRequest("D", "97=Y|11=placed" + index + "|" + placedOrder);
-                    assertThat(trader.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+                    assertThat(trader.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
                     trader.sendRequest("D", "97=Y|11=lost" + index + "|" + lostOrder);
-                    assertThat(trader.expectMessage("150=0")).doesNotContain("|97=Y|");
+                    assertThat(trader.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
                     Thread.sleep(index == 0 ? TOKEN_DELAY_MILLIS : 0);
                 }
             }
@@ -81,7 +81,7 @@ class RestoredDirectoryTest {
     }
 
     @Test
-    void aDirectoryWithoutTheSessionPlacesAResentOrderOnlyIfItCannotHaveRun(@TempDir Path directory) throws Exception {
+    void aDirectoryWithoutTheSessionPlacesNoResentOrder(@TempDir Path directory) throws Exception {
         try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
             String placedOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
             String lostOrder = "54=1|40=2|44=100|38=10|" + venue.addInstrument();
@@ -95,11 +95,11 @@ class RestoredDirectoryTest {
             try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
                     FixClient trader = logOnWithReset(venue, gateway, account)) {
                 trader.sendRequest("D", "97=Y|11=placed|" + placedOrder);
-                assertThat(trader.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+                assertThat(trader.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
                 trader.sendRequest("D", "11=new|" + lostOrder);
-                trader.expectMessage("150=0");
-                trader.sendRequest("D", "97=Y|11=lost|" + lostOrder);
                 assertThat(trader.expectMessage("150=0")).doesNotContain("|97=Y|");
+                trader.sendRequest("D", "97=Y|11=lost|" + lostOrder);
+                assertThat(trader.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
             }
         }
     }
@@ -128,20 +128,20 @@ class RestoredDirectoryTest {
             try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
                     FixClient dealer = logOnWithReset(venue, gateway, account)) {
                 dealer.sendRequest("D", "97=Y|11=other|" + otherOffer);
-                assertThat(dealer.expectMessage("150=8")).contains("|58=OUTCOME_UNKNOWN");
+                assertThat(dealer.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
             }
             try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 2);
                     FixClient dealer = logOnWithReset(venue, gateway, account)) {
                 dealer.expectMessage("150=5");
                 dealer.sendRequest("G", "97=Y|11=raise|41=offer|38=20|" + offer);
-                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
+                assertThat(dealer.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
                 dealer.sendRequest("G", "97=Y|11=next|41=unstored|38=30|" + offer);
-                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
+                assertThat(dealer.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
             }
         }
     }
 
-    /** The session stays at its site, so only the amend can cause the refusal. The saved token is past it on the second connection. */
+    /** The saved token is past the amend on the second connection. */
     @Test
     void aResentReplaceIsUnknownAfterAnAmendThatTheDirectoryLacks(@TempDir Path directory) throws Exception {
         try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
@@ -168,7 +168,7 @@ class RestoredDirectoryTest {
             try (FixGateway gateway = venue.startGateway(RESTORED_GATEWAY, 0);
                     FixClient dealer = logOnWithReset(venue, gateway, account)) {
                 dealer.sendRequest("G", "97=Y|11=raise|41=offer|38=20|" + offer);
-                assertThat(dealer.expectMessage("35=9")).contains("|58=OUTCOME_UNKNOWN");
+                assertThat(dealer.expectMessage("35=j")).contains("|58=OUTCOME_UNKNOWN");
             }
         }
     }

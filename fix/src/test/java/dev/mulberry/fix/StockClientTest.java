@@ -208,7 +208,7 @@ class StockClientTest {
 
     @Test
     void aResentQuoteDoesNotRunTwice() throws Exception {
-        dealer.sendMessage("S", "97=Y|117=resent|133=100|135=900|" + bond);
+        dealer.sendMessage("S", "117=resent|133=100|135=900|" + bond);
         dealer.expectMessage("35=AI|117=resent|297=0");
         sendAcceptedQuote("133=101|135=300");
 

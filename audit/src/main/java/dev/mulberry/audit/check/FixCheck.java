@@ -4,6 +4,7 @@ import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.audit.record.FixLog.Fields;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.ExecID;
@@ -34,10 +36,14 @@ import quickfix.field.SecondaryExecID;
 import quickfix.field.SecurityID;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
+import quickfix.field.Text;
 import quickfix.field.TimeInForce;
 
 /** Checks one FIX session against docs/fix.md, the execution report rules of FIX 4.4 and the final history. */
 final class FixCheck {
+    private static final Set<String> PLACING_TYPES =
+            Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE);
+
     private record Trade(String fillId, long price, long quantity) {}
 
     private final FixLog session;
@@ -68,19 +74,24 @@ final class FixCheck {
         Map<String, List<Fields>> cancelsByTarget = groupByTag(
                 Stream.of(ExecType.CANCELED, ExecType.REPLACED).flatMap(type -> streamAnswers(ExecType.FIELD, type)),
                 OrigClOrdID.FIELD);
+        Map<String, List<Fields>> businessRejectsById =
+                groupByTag(streamAnswers(MsgType.FIELD, MsgType.BUSINESS_MESSAGE_REJECT), BusinessRejectRefID.FIELD);
         for (Fields request : session.requests()) {
-            if (isQuote(request)) {
-                String quoteId = request.getText(QuoteID.FIELD);
-                checkOutcome(request, answersByQuoteId.getOrDefault(quoteId, List.of()));
-                checkQuoteFills(request, answersByClOrdId.getOrDefault(quoteId, List.of()));
-            } else {
-                List<Fields> answers = answersByClOrdId.getOrDefault(request.getText(ClOrdID.FIELD), List.of());
-                boolean unacknowledged = answers.isEmpty() && request.hasValue(MsgType.FIELD, MsgType.ORDER_SINGLE);
-                checkOutcome(
+            String id = request.getText(isQuote(request) ? QuoteID.FIELD : ClOrdID.FIELD);
+            if (businessRejectsById.containsKey(id)) {
+                checkUnknownResend(
                         request,
-                        unacknowledged
-                                ? cancelsByTarget.getOrDefault(request.getText(ClOrdID.FIELD), List.of())
-                                : answers);
+                        id,
+                        Stream.of(businessRejectsById, answersByClOrdId, answersByQuoteId, cancelsByTarget)
+                                .flatMap(answers -> answers.getOrDefault(id, List.of()).stream())
+                                .toList());
+            } else if (isQuote(request)) {
+                checkOutcome(request, answersByQuoteId.getOrDefault(id, List.of()));
+                checkQuoteFills(request, answersByClOrdId.getOrDefault(id, List.of()));
+            } else {
+                List<Fields> answers = answersByClOrdId.getOrDefault(id, List.of());
+                boolean unacknowledged = answers.isEmpty() && request.hasValue(MsgType.FIELD, MsgType.ORDER_SINGLE);
+                checkOutcome(request, unacknowledged ? cancelsByTarget.getOrDefault(id, List.of()) : answers);
                 checkContradiction(request, answers);
             }
         }
@@ -134,6 +145,20 @@ final class FixCheck {
                         () -> fill + " reports " + event);
             }
         }
+    }
+
+    /**
+     * Only a resent order, replace or quote may get OUTCOME_UNKNOWN. The audit's gateway keeps its directory, so no copy of
+     * that request has run, and it has no other answer.
+     */
+    private void checkUnknownResend(Fields request, String id, List<Fields> answers) {
+        findings.verifyRule(
+                Rule.FIX_REQUEST_HAS_ONE_OUTCOME,
+                session.resentIds().contains(id)
+                        && PLACING_TYPES.contains(request.getText(MsgType.FIELD))
+                        && answers.size() == 1
+                        && answers.getFirst().getText(Text.FIELD).startsWith(Reason.OUTCOME_UNKNOWN.name()),
+                () -> request + " got " + answers);
     }
 
     private void checkQuoteFills(Fields quote, List<Fields> reports) {

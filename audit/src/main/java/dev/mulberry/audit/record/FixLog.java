@@ -2,9 +2,14 @@ package dev.mulberry.audit.record;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The application messages that one FIX session sent and received, each list in sequence order. */
-public record FixLog(int accountId, List<Fields> requests, List<Fields> answers) {
+/**
+ * The application messages that one FIX session sent and received, each list in sequence order.
+ *
+ * @param resentIds the ClOrdIDs and QuoteIDs of the requests that were sent again with PossDupFlag
+ */
+public record FixLog(int accountId, List<Fields> requests, List<Fields> answers, Set<String> resentIds) {
     /** The message type and the body of one message. */
     public record Fields(Map<Integer, String> valuesByTag) {
         /** Returns the empty string if the message lacks {@code tag}. */

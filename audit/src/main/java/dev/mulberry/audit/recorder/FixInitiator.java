@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
@@ -31,10 +33,13 @@ import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
 import quickfix.field.NoPartyIDs;
 import quickfix.field.PartyID;
 import quickfix.field.Password;
+import quickfix.field.PossDupFlag;
+import quickfix.field.QuoteID;
 import quickfix.field.TransactTime;
 
 /**
@@ -51,6 +56,7 @@ final class FixInitiator extends ApplicationAdapter {
     private final Session session;
     private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
     private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
+    private final Set<String> resentIds = ConcurrentHashMap.newKeySet();
 
     FixInitiator(AccountDefinition account, int accountId, String senderSubId) {
         this.accountId = accountId;
@@ -121,13 +127,22 @@ final class FixInitiator extends ApplicationAdapter {
     }
 
     FixLog getLog() {
-        return new FixLog(accountId, List.copyOf(requests), List.copyOf(answers));
+        return new FixLog(accountId, List.copyOf(requests), List.copyOf(answers), Set.copyOf(resentIds));
     }
 
     @Override
     public void toAdmin(Message message, SessionID id) {
         if (getType(message).equals(MsgType.LOGON)) {
             message.setString(Password.FIELD, secret);
+        }
+    }
+
+    @Override
+    public void toApp(Message message, SessionID id) {
+        if (message.getHeader().isSetField(PossDupFlag.FIELD)) {
+            message.getOptionalString(ClOrdID.FIELD)
+                    .or(() -> message.getOptionalString(QuoteID.FIELD))
+                    .ifPresent(resentIds::add);
         }
     }
 

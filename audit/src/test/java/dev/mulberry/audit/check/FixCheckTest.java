@@ -15,6 +15,28 @@ class FixCheckTest extends CheckFixture {
     }
 
     @Test
+    void acceptsUnknownOutcomeOnlyAsSoleAnswerToResend() {
+        builder.fix.requests.add("35=D|11=8|54=1|38=2");
+        builder.fix.answers.add("35=j|379=8|58=OUTCOME_UNKNOWN");
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);
+
+        builder.fix.resentIds.add("8");
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        builder.fix.answers.add("35=8|11=8|37=80|150=4|38=2|14=0|151=0");
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);
+    }
+
+    @Test
+    void rejectsUnknownOutcomeOfResentCancel() {
+        builder.fix.requests.add("35=F|11=9|41=8|54=1");
+        builder.fix.answers.add("35=j|379=9|58=OUTCOME_UNKNOWN");
+        builder.fix.resentIds.add("9");
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);
+    }
+
+    @Test
     void acceptsUnacknowledgedFixOrderOnlyIfItsCancelEndedIt() {
         builder.fix.requests.add("35=D|11=8|54=1|38=2");
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_REQUEST_HAS_ONE_OUTCOME);

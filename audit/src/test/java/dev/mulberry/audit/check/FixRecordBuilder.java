@@ -6,12 +6,15 @@ import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.Prices;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The valid record of a FIX order that is partly filled, replaced and cancelled. Tests then edit its messages. */
 final class FixRecordBuilder {
+    final Set<String> resentIds = new HashSet<>();
     final List<String> requests =
             new ArrayList<>(List.of("35=D|11=1|54=1|38=10|44=100", "35=G|11=2|54=1|38=8|44=99", "35=F|11=3"));
 
@@ -55,8 +58,8 @@ final class FixRecordBuilder {
     }
 
     void checkRecord(Findings findings) {
-        findings.checkFixSession(new FixLog(1, parseMessages(requests), parseMessages(answers)), history);
-        findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies)), 0, copiedHistory);
+        findings.checkFixSession(new FixLog(1, parseMessages(requests), parseMessages(answers), resentIds), history);
+        findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies), Set.of()), 0, copiedHistory);
     }
 
     private static List<Fields> parseMessages(List<String> messages) {

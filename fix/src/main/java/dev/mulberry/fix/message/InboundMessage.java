@@ -50,6 +50,7 @@ public final class InboundMessage extends InboundFields {
     private Duration queueDelay = Duration.ZERO;
     private Duration delaySinceSending = Duration.ZERO;
     private volatile boolean lookupAbandoned;
+    private boolean firstSentOnThisConnection;
 
     private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
         super(message);
@@ -135,6 +136,17 @@ public final class InboundMessage extends InboundFields {
 
     public boolean isPossibleRepeat() {
         return header.isFlagSet(PossDupFlag.FIELD) || header.isFlagSet(PossResend.FIELD);
+    }
+
+    /** Records that this PossDup resends a message that the client first sent on the same connection. */
+    public void markFirstSentOnThisConnection() {
+        firstSentOnThisConnection = true;
+    }
+
+    /** Returns whether an earlier copy may have used another connection, and so another gateway or directory. */
+    public boolean mayRepeatOtherConnection() {
+        return header.isFlagSet(PossResend.FIELD)
+                || (header.isFlagSet(PossDupFlag.FIELD) && !firstSentOnThisConnection);
     }
 
     public void recordAbandonedLookup() {

@@ -35,6 +35,11 @@ public final class RequestRefusal extends Exception {
         this(OTHER, reason, detail);
     }
 
+    /** Creates the refusal of a resend whose first copy may have reached another connection. */
+    public static RequestRefusal createForUnknownResend() {
+        return new RequestRefusal(Reason.OUTCOME_UNKNOWN, "this copy was not placed, because the first may have run");
+    }
+
     /** Converts the failure of a future of the client library.  Its message is a reason and a detail. */
     public static RequestRefusal fromFailure(Throwable failure) {
         return switch (failure instanceof CompletionException ? failure.getCause() : failure) {

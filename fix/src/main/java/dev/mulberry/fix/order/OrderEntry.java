@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 /** The translators of one logged-on connection, between the client's messages and the venue's requests and reports. */
 public final class OrderEntry {
     private final OrderStore orders;
-    private final RestoreGuard restoreGuard;
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
     private final RequestTranslator requests;
@@ -28,19 +27,16 @@ public final class OrderEntry {
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
             OrderStore orders,
-            UnknownOrderCheck unknownOrderCheck,
+            RestoreGuard restoreGuard,
             GroupCommit commit,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
-        this.restoreGuard = unknownOrderCheck.getGuard();
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
-        this.requests =
-                new RequestTranslator(orders, venue, directory, instrumentChecks, unknownOrderCheck, memory, output);
-        this.quotes = new QuoteTranslator(
-                orders, venue, pendingQuotes, directory, instrumentChecks, unknownOrderCheck, output);
-        this.reports = new ReportTranslator(orders, venue, pendingQuotes, unknownOrderCheck.getGuard(), output);
+        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, memory, output);
+        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, output);
+        this.reports = new ReportTranslator(orders, venue, pendingQuotes, restoreGuard, output);
     }
 
     /** Takes an order, cancel, replace, mass cancel or status request. */
@@ -69,11 +65,12 @@ public final class OrderEntry {
     /** Continues what earlier connections left unanswered. No other message or report may be translated meanwhile. */
     PagedTask resumeRequests(StepQueue reportSteps) {
         orders.deleteExpiredRows(Instant.now());
-        return venue.resumeOpenRequests(restoreGuard.getLastUnrepeatableId(), pendingQuotes::trackBatch, request -> {
+        return venue.resumeOpenRequests(pendingQuotes::trackBatch, request -> {
             CompletableFuture<Boolean> executed = venue.queryWasExecuted(request);
             reportSteps.addStep(() -> executed, () -> {
                 if (!executed.join()) {
-                    reports.onRejected(request.id(), Reason.OUTCOME_UNKNOWN, "the replace is too old to resend");
+                    reports.onRejected(
+                            request.id(), Reason.OUTCOME_UNKNOWN, "the connection ended before the venue answered");
                 }
             });
         });

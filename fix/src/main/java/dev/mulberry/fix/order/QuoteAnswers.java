@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.BusinessRejectRefID;
 import quickfix.field.MsgType;
 import quickfix.field.NoQuoteEntries;
 import quickfix.field.NoQuoteSets;
@@ -21,6 +23,8 @@ import quickfix.field.QuoteID;
 import quickfix.field.QuoteRejectReason;
 import quickfix.field.QuoteSetID;
 import quickfix.field.QuoteStatus;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TotNoQuoteEntries;
@@ -39,6 +43,15 @@ final class QuoteAnswers {
      * @param refusal rejects the message as a whole
      */
     static Optional<OutboundMessage> answerBatch(QuoteBatch batch, @Nullable RequestRefusal refusal) {
+        if (batch.unknownResendSequence() != 0) {
+            // QuoteStatus 5 would say that no copy has traded.
+            return Optional.of(OutboundMessage.ofType(MsgType.BUSINESS_MESSAGE_REJECT)
+                    .set(RefSeqNum.FIELD, batch.unknownResendSequence())
+                    .set(RefMsgType.FIELD, batch.messageType())
+                    .set(BusinessRejectRefID.FIELD, batch.quoteId())
+                    .set(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER)
+                    .set(Text.FIELD, RequestRefusal.createForUnknownResend().getText()));
+        }
         List<QuoteBatch.Entry> rejectedEntries = batch.entries().stream()
                 .filter(entry -> entry.rejection() != null && !entry.traded())
                 .toList();

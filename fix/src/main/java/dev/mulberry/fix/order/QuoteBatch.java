@@ -14,8 +14,10 @@ import quickfix.field.QuoteResponseLevel;
  *
  * @param responseLevel the QuoteResponseLevel, or the empty string
  * @param entries one for each instrument, and none for a cancel of all quotes
+ * @param unknownResendSequence the MsgSeqNum of a resend whose first copy may have run elsewhere, or 0
  */
-record QuoteBatch(String messageType, String quoteId, String responseLevel, List<Entry> entries) {
+record QuoteBatch(
+        String messageType, String quoteId, String responseLevel, List<Entry> entries, int unknownResendSequence) {
     /**
      * @param requestIds the venue requests that carry the entry out
      * @param orderIds the postings that are its sides once they have run
@@ -46,12 +48,20 @@ record QuoteBatch(String messageType, String quoteId, String responseLevel, List
 
     static QuoteBatch of(InboundMessage message, List<Entry> entries) {
         return new QuoteBatch(
-                message.getType(), message.getText(QuoteID.FIELD), message.getText(QuoteResponseLevel.FIELD), entries);
+                message.getType(),
+                message.getText(QuoteID.FIELD),
+                message.getText(QuoteResponseLevel.FIELD),
+                entries,
+                0);
+    }
+
+    QuoteBatch withUnknownResend(int sequence) {
+        return new QuoteBatch(messageType, quoteId, responseLevel, entries, sequence);
     }
 
     QuoteBatch withEntry(int entryIndex, Entry entry) {
         List<Entry> newEntries = new ArrayList<>(entries);
         newEntries.set(entryIndex, entry);
-        return new QuoteBatch(messageType, quoteId, responseLevel, newEntries);
+        return new QuoteBatch(messageType, quoteId, responseLevel, newEntries, unknownResendSequence);
     }
 }

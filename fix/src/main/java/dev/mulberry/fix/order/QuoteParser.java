@@ -69,7 +69,7 @@ final class QuoteParser {
             throws RequestRefusal {
         message.requireAnsweredLookup();
         Instrument instrument = entry.parseInstrument(directory);
-        message.requireFresh(VenueRequests.MAX_RESEND_AGE);
+        message.requireFresh(VenueRequests.MAX_REQUEST_AGE);
         message.requireValue(QuoteType.FIELD, "QuoteType must be 1 (tradeable)", "", "1");
         message.requireValue(QuoteReqID.FIELD, "a quote is open to all traders, so it cannot have a QuoteReqID", "");
         quoteSet.requireAbsent(QuoteSetValidUntilTime.FIELD);

@@ -57,7 +57,6 @@ final class QuoteTranslator {
     private final PendingQuotes pendingQuotes;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
-    private final UnknownOrderCheck unknownOrderCheck;
     private final Consumer<OutboundMessage> output;
 
     QuoteTranslator(
@@ -66,14 +65,12 @@ final class QuoteTranslator {
             PendingQuotes pendingQuotes,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-            UnknownOrderCheck unknownOrderCheck,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
-        this.unknownOrderCheck = unknownOrderCheck;
         this.output = output;
     }
 
@@ -129,7 +126,10 @@ final class QuoteTranslator {
                     rejection,
                     /* traded= */ false));
         }
-        pendingQuotes.trackBatch(venue.storeQuoteBatch(repeatKey, QuoteBatch.of(message, entries)));
+        QuoteBatch batch = QuoteBatch.of(message, entries);
+        boolean unknownResend = !isCancel(message) && message.mayRepeatOtherConnection();
+        pendingQuotes.trackBatch(venue.storeQuoteBatch(
+                repeatKey, unknownResend ? batch.withUnknownResend(message.getSequence()) : batch));
     }
 
     private static List<Change> listChanges(InboundMessage message) throws RequestRefusal {
@@ -173,9 +173,10 @@ final class QuoteTranslator {
     private QuoteBatch.@Nullable Rejection replaceQuote(InboundMessage message, Change change, int entryCount) {
         List<FixOrder> lastSides = listLastSides(change.entry().getSymbol());
         try {
+            if (message.mayRepeatOtherConnection()) {
+                throw RequestRefusal.createForUnknownResend();
+            }
             requireEntryCount(entryCount);
-            unknownOrderCheck.requireFirstCopy(
-                    message, directory.findBySymbol(change.entry().getSymbol()));
             List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
             Map<Side, FixOrder> currentSides = new EnumMap<>(Side.class);
             lastSides.stream()

@@ -62,7 +62,6 @@ final class ReportTranslator {
 
     /** Reports every fill, including those of orders that were placed through another session. */
     void onFill(Report report, Instrument instrument) {
-        restoreGuard.recordReport(report);
         translateEvent(report.timestamp(), report.requestId(), () -> applyFill(report, instrument));
     }
 
@@ -101,7 +100,6 @@ final class ReportTranslator {
     }
 
     void onReport(Report report) {
-        restoreGuard.recordReport(report);
         translateEvent(report.timestamp(), report.requestId(), () -> applyReport(report));
     }
 

@@ -14,6 +14,8 @@ import dev.mulberry.protocol.TimeInForce;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.CxlRejReason;
 import quickfix.field.ExecType;
@@ -38,7 +40,6 @@ final class RequestTranslator {
     private final VenueRequests venue;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
-    private final UnknownOrderCheck unknownOrderCheck;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
@@ -47,14 +48,12 @@ final class RequestTranslator {
             VenueRequests venue,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
-            UnknownOrderCheck unknownOrderCheck,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
-        this.unknownOrderCheck = unknownOrderCheck;
         this.memory = memory;
         this.output = output;
     }
@@ -67,7 +66,12 @@ final class RequestTranslator {
                 onRequest(message);
             }
         } catch (RequestRefusal refusal) {
-            output.accept(describeRefusal(message, refusal));
+            output.accept(
+                    refusal.getReason() == Reason.OUTCOME_UNKNOWN
+                            ? OutboundMessage.createBusinessReject(
+                                            message, BusinessRejectReason.OTHER, refusal.getText())
+                                    .set(BusinessRejectRefID.FIELD, message.getText(ClOrdID.FIELD))
+                            : describeRefusal(message, refusal));
         }
     }
 
@@ -100,6 +104,7 @@ final class RequestTranslator {
     }
 
     private void answerRepeat(InboundMessage message, FixRequest original) throws RequestRefusal {
+        requireKnownOutcome(original);
         RequestRefusal duplicate =
                 new RequestRefusal(RequestRefusal.DUPLICATE, Reason.REQUEST_ID_REUSED, "ClOrdID has been used before");
         if (!message.isPossibleRepeat()) {
@@ -122,10 +127,21 @@ final class RequestTranslator {
         }
     }
 
+    /** Any other answer about an order that this directory knows only from a resend would call it rejected. */
+    private static void requireKnownOutcome(@Nullable FixRequest request) throws RequestRefusal {
+        if (request != null && request.kind() == Kind.REFUSED && request.refusal() != null) {
+            RequestRefusal refusal = request.refusal().toRequestRefusal();
+            if (refusal.getReason() == Reason.OUTCOME_UNKNOWN) {
+                throw refusal;
+            }
+        }
+    }
+
     private void translateRequest(String clOrdId, InboundMessage message) throws RequestRefusal {
         String type = message.getType();
-        if (type.equals(MsgType.ORDER_SINGLE) || type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
-            unknownOrderCheck.requireFirstCopy(message, directory.findBySymbol(message.getSymbol()));
+        if ((type.equals(MsgType.ORDER_SINGLE) || type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST))
+                && message.mayRepeatOtherConnection()) {
+            throw RequestRefusal.createForUnknownResend();
         }
         switch (type) {
             case MsgType.ORDER_SINGLE ->
@@ -187,6 +203,7 @@ final class RequestTranslator {
     }
 
     private void reportStatus(InboundMessage message) throws RequestRefusal {
+        requireKnownOutcome(orders.findRequest(message.getText(ClOrdID.FIELD)).orElse(null));
         FixOrder order = orders.findOrder(message.getText(ClOrdID.FIELD))
                 .orElseThrow(() -> new RequestRefusal(
                         OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order has this ClOrdID"));

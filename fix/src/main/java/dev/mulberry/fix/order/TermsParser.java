@@ -66,7 +66,7 @@ final class TermsParser {
     static Terms parseTerms(InboundMessage message, InstrumentDirectory directory, long postedMinQuantity)
             throws RequestRefusal {
         message.requireAnsweredLookup();
-        message.requireFresh(VenueRequests.MAX_RESEND_AGE);
+        message.requireFresh(VenueRequests.MAX_REQUEST_AGE);
         message.requireValue(OrdType.FIELD, "OrdType must be 2 (limit)", "2");
         requireSupportedPriceType(message);
         message.requireValue(QtyType.FIELD, "QtyType must be 0 (units)", "", "0");

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends one FIX session's requests to the venue so that each runs at most once, across any crash. */
 final class VenueRequests {
     /** After this long, an order that may never have reached the venue is cancelled instead of being placed late. */
-    static final Duration MAX_RESEND_AGE = Duration.ofSeconds(30);
+    static final Duration MAX_REQUEST_AGE = Duration.ofSeconds(30);
 
     /** The client library's request timeout, less a margin for ids that lead the clock. */
-    private static final Duration MIN_TIMEOUT_AGE = MAX_RESEND_AGE.minusSeconds(1);
+    private static final Duration MIN_TIMEOUT_AGE = MAX_REQUEST_AGE.minusSeconds(1);
 
     /** What a request takes in the client library until the venue acknowledges it. */
     private static final int REQUEST_HEAP_BYTES = 256;
@@ -167,14 +167,14 @@ final class VenueRequests {
     }
 
     /**
-     * Returns a task that continues the requests that an earlier connection left without an answer. It places no trader's
-     * replacement: a mass cancel or cancel-on-disconnect may have run while the venue held neither version of the order.
+     * Returns a task that continues the requests that an earlier connection left without an answer. It resends cancels
+     * and mass cancels, but no order or amend: the directory may be a backup, and the client may have received a refusal
+     * since. It places no trader's replacement either, because a mass cancel or cancel-on-disconnect may have run while
+     * the venue held neither version of the order.
      *
-     * @param lastUnrepeatableId the last request whose refusal the client may have received from a run that the directory lacks
-     * @param unrepeatableHandler receives each order, amend or replacement that may have run, and must not be sent again
+     * @param unrepeatableHandler receives each order, amend or replacement that may have run
      */
-    PagedTask resumeOpenRequests(
-            long lastUnrepeatableId, Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
+    PagedTask resumeOpenRequests(Consumer<FixRequest> quoteBatchHandler, Consumer<FixRequest> unrepeatableHandler) {
         long currentRequestId = venue.nextRequestId();
         Set<Long> orderIdsWithCancel = new HashSet<>();
         MassCancelScopes openMassCancels = new MassCancelScopes();
@@ -186,7 +186,7 @@ final class VenueRequests {
         });
         PagedTask requestScan = orders.scanOpenRequests(request -> {
             Duration age = request.computeAge(currentRequestId);
-            boolean stale = age.compareTo(MAX_RESEND_AGE) > 0
+            boolean stale = age.compareTo(MAX_REQUEST_AGE) > 0
                     || request.site() != getLogon().getSite();
             if (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE) {
                 orderIdsWithCancel.add(request.orderId());
@@ -198,17 +198,13 @@ final class VenueRequests {
                 quoteBatchHandler.accept(request);
             } else if (request.isAnsweredMassCancel()) {
                 massCancelRepeats.repeatMassCancel(request);
-            } else if (stale && request.kind() == Kind.AMEND) {
-                unrepeatableHandler.accept(request);
             } else if (request.createsOrder()
                     && (stale
                             || openMassCancels.coversRequest(request.id(), Objects.requireNonNull(request.terms())))) {
-                // The mass cancel may have run, and its repeat would then spare a resent order.
+                // The order may have run after the mass cancel, whose repeat would then spare it.
                 withdrawOrder(request);
                 orderIdsWithCancel.add(request.orderId());
-            } else if (request.createsOrder() && request.id() != request.orderId()) {
-                unrepeatableHandler.accept(request);
-            } else if (request.id() <= lastUnrepeatableId && (request.createsOrder() || request.kind() == Kind.AMEND)) {
+            } else if (request.createsOrder() || request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);
             } else {
                 if (request.isCoveredByRelay()) {
@@ -261,7 +257,7 @@ final class VenueRequests {
         }
     }
 
-    /** Returns whether a copy of the request from an earlier connection may have run, whatever this copy's fate. */
+    /** Returns whether a copy of a cancel from an earlier connection may have run, whatever this copy's fate. */
     boolean wasResent(long requestId) {
         return resentRequestIds.contains(requestId);
     }

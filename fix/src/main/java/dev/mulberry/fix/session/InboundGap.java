@@ -38,9 +38,29 @@ final class InboundGap {
     private int lastRequestedSequence;
     private int stalledSequence;
     private int stalledSeconds;
+    private int logonSequence;
+    private Instant logonSendingTime = Instant.MAX;
+
+    /** The highest MsgSeqNum that has arrived ahead of a gap since the Logon. */
+    private int highestSequence;
 
     InboundGap(MemoryBudget.Share memory) {
         this.memory = memory;
+    }
+
+    void recordLogon(InboundMessage logon) {
+        logonSequence = logon.getSequence();
+        logonSendingTime = Objects.requireNonNullElse(logon.getSendingTime(), Instant.MAX);
+        highestSequence = 0;
+    }
+
+    /** Returns whether {@code message} fills a gap that opened after the Logon, and was first sent after the Logon. */
+    boolean isResendWithinConnection(InboundMessage message) {
+        Instant originalTime = message.getOriginalSendingTime();
+        return message.getSequence() > logonSequence
+                && message.getSequence() < highestSequence
+                && originalTime != null
+                && !originalTime.isBefore(logonSendingTime);
     }
 
     int getMessageCount() {
@@ -48,6 +68,7 @@ final class InboundGap {
     }
 
     void addMessage(int sequence, QueuedMessage message) {
+        highestSequence = Math.max(highestSequence, sequence);
         if (messagesBySequence.putIfAbsent(sequence, message) == null) {
             memory.chargeBytes(ENTRY_OVERHEAD_BYTES + message.text().length());
         }

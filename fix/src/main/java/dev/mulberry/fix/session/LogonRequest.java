@@ -124,7 +124,7 @@ public final class LogonRequest {
         return message.getUnsignedInt(HeartBtInt.FIELD);
     }
 
-    public boolean resetsSequences() {
+    boolean resetsSequences() {
         return message.isFlagSet(ResetSeqNumFlag.FIELD);
     }
 }

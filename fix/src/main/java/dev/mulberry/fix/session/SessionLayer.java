@@ -117,6 +117,7 @@ public final class SessionLayer {
             messages.resetSequences();
             gap.clear();
         }
+        gap.recordLogon(logon.getMessage());
         heartbeatSeconds = logon.getHeartbeatSeconds();
         clientClock.recordMessage(logon.getMessage(), clock.instant());
         logonSequence = messages.getNextOutboundSequence();
@@ -364,6 +365,9 @@ public final class SessionLayer {
             default -> {
                 Instant now = clock.instant();
                 message.recordProcessingTime(now, clientClock.measureDelay(message, now));
+                if (gap.isResendWithinConnection(message)) {
+                    message.markFirstSentOnThisConnection();
+                }
                 listener.onApplicationMessage(message);
             }
         }

@@ -89,9 +89,10 @@ class InheritedQuoteTest extends OrderEntryTestBase {
 
     /** Returns the gateway's cancel of the bid. */
     private Cancel restartAndRejectOffer() throws IOException {
-        session.takeRequest(Post.class);
+        Post offer = session.takeRequest(Post.class);
+        session.logReport(offer, ReportType.REJECTED);
         session.restartGateway();
-        session.deliverReport(session.takeRequest(Post.class), ReportType.REJECTED);
+        session.deliverReport(offer, ReportType.REJECTED);
         return session.takeRequest(Cancel.class);
     }
 }

@@ -10,7 +10,6 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
-import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTasks;
@@ -32,7 +31,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     private final Queue<String> sentMessages = new ArrayDeque<>();
     private final Queue<Request> sentRequests = new ArrayDeque<>();
+    private final Map<Long, List<Report>> loggedReportsByRequestId = new HashMap<>();
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final Path directory;
     private final AccountRole role;
@@ -134,6 +136,11 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         runStep(() -> orderEntry.getReports().onReport(report));
     }
 
+    /** Lets a status query find a report of {@code request}, without delivering that. */
+    void logReport(Request request, ReportType type) {
+        loggedReportsByRequestId.put(request.requestId(), List.of(createReport(request, type, 100)));
+    }
+
     void deliverFill(Request request, long quantity) {
         Report report = createReport(request, ReportType.FILL, quantity);
         runStep(() -> orderEntry.getReports().onFill(report, request.instrument()));
@@ -183,7 +190,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
-        return CompletableFuture.completedFuture(List.of());
+        return CompletableFuture.completedFuture(loggedReportsByRequestId.getOrDefault(requestId, List.of()));
     }
 
     @Override
@@ -205,13 +212,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 InstrumentDirectories.of(INSTRUMENTS),
                 new InstrumentChecks(),
                 orders,
-                new UnknownOrderCheck(
-                        new RestoreGuard(new SessionProperties(store, "session"), orders),
-                        getLogon().accountId(),
-                        () -> ResumeToken.PRESENT,
-                        _ -> new CompletableFuture<>(),
-                        (_, _) -> new CompletableFuture<>(),
-                        channel.eventLoop()),
+                new RestoreGuard(new SessionProperties(store, "session"), orders),
                 commit,
                 memory,
                 message -> sentMessages.add(

@@ -102,10 +102,7 @@ class RelayedMassCancelTest implements VenueSession {
 
         runGateway(RelayedMassCancelTest::resumeRequests);
 
-        assertThat(sentRequests)
-                .filteredOn(Post.class::isInstance)
-                .map(Request::requestId)
-                .containsExactly(2L, 4L);
+        assertThat(sentRequests).noneMatch(Post.class::isInstance);
         assertThat(sentRequests).anyMatch(request -> request instanceof Cancel cancel && cancel.targetRequestId() == 1);
     }
 
@@ -182,7 +179,7 @@ class RelayedMassCancelTest implements VenueSession {
     }
 
     private static void resumeRequests(VenueRequests requests) {
-        PagedTasks.runAllPages(requests.resumeOpenRequests(/* lastUnrepeatableId= */ 0, _ -> {}, _ -> {}));
+        PagedTasks.runAllPages(requests.resumeOpenRequests(_ -> {}, _ -> {}));
     }
 
     private static void sendPosting(VenueRequests requests, String clOrdId, Instrument instrument) {

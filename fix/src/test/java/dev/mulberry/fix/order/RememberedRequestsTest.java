@@ -27,7 +27,7 @@ class RememberedRequestsTest extends OrderEntryTestBase {
 
     @Test
     void theRepeatOfAnOrderThatTheGatewayRejectedDoesNotRun() throws IOException {
-        session.receiveRequest("D", "43=Y|122=20300102-03:00:00|" + BID);
+        session.receiveRequest("D", "122=20300102-03:00:00|" + BID);
         session.expectMessages("150=8|11=bid");
         session.restartGateway();
 

@@ -24,10 +24,11 @@ class RequestAgeTest extends OrderEntryTestBase {
         session.receiveRequest("D", SENT_20_SECONDS_AGO + "11=order|" + TERMS);
         Order order = session.takeRequest(Order.class);
 
+        session.logReport(order, ReportType.RESTING);
+
         session.advanceClock(Duration.ofSeconds(6));
         session.restartGateway();
-        assertThat(session.takeRequest(Order.class)).isEqualTo(order);
-        assertThat(session.getLastSentAge().toSeconds()).isEqualTo(26);
+        session.expectNoRequest();
 
         session.advanceClock(Duration.ofSeconds(6));
         session.restartGateway();

@@ -36,7 +36,8 @@ class StoredRecordsTest {
                         List.of(8L),
                         List.of(9L),
                         new QuoteBatch.Rejection(Reason.HALTED, text),
-                        true)));
+                        true)),
+                /* unknownResendSequence= */ 7);
 
         for (JsonObject.Source stored : List.of(
                 new FixOrder(
