@@ -9,6 +9,7 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
@@ -258,6 +259,11 @@ final class RandomVenueRun {
             case 15 -> {
                 site.commit(site.commands.writeHalt(0, random.nextInt(-1, INSTRUMENT_COUNT), random.nextInt(8) == 0));
                 site.commit(site.commands.writeClose((int) (lastRequestId / 150), (int) (lastRequestId / 300)));
+                // Sites that take this step within 100 requests of each other are given the same change.
+                long period = lastRequestId / 100;
+                int accountId = period % 3 == 0 ? TestSite.DEALER : Withdrawals.ALL_ACCOUNTS;
+                site.commit(site.commands.writeOperatorWithdrawal(
+                        Long.MAX_VALUE, accountId, /* cancelPostings= */ period % 3 != 1, -1 - period));
             }
             case 16 -> {
                 if (random.nextInt(4) == 0) {

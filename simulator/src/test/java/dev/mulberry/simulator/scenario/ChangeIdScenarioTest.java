@@ -28,15 +28,18 @@ class ChangeIdScenarioTest extends OperatorScenario {
     @ParameterizedTest
     @CsvSource({"close, cancel-postings", "accounts.disable, dealer-1"})
     void changeEndsTheEarlierPostingsOfBothSidesAndSparesTheLaterOnes(String command, String argument) {
-        List<SimulatedClient> dealers = List.of(connectDealer("a"), connectDealer("c"));
+        SimulatedClient dealerAtA = connectDealer("a");
+        SimulatedClient dealerAtC = simulation.connectAccount(dealerAtA.getAccount(), "c");
+        simulation.runUntil("the dealer has logged on at site c", dealerAtC::isConnected);
         dropMessages(Links.around("c"));
-        dealers.forEach(dealer -> postOffer(dealer, 900));
+        postOffer(dealerAtA, 900);
+        postOffer(dealerAtC, 900);
         runAndReverseCommand("c", command, argument, ID);
-        postOffer(dealers.get(1), 30);
+        postOffer(dealerAtC, 30);
         runForMillis(5_000);
-        postOffer(dealers.get(0), 900);
+        postOffer(dealerAtA, 900);
         runAndReverseCommand("a", command, argument, ID);
-        postOffer(dealers.get(0), 60);
+        postOffer(dealerAtA, 60);
         healLinks();
 
         assertThat(buy(connectTrader("b"), 3_000)).isEqualTo(90);
